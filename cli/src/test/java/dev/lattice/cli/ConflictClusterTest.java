@@ -132,6 +132,29 @@ class ConflictClusterTest {
         assertThat(getCode("PUT", "marks/conflicts/3", range + "\"users\":[]}")).isEqualTo("forbidden");
     }
 
+    @Test
+    void freezesOnlyTheListedConflicts() throws Exception {
+        cluster.createDocument("listed", "{\"text\":\"Pay 300500 now\"}");
+        getCode("PUT", "listed/conflicts/7", "{\"seq\":1,\"start\":4,\"end\":10,\"users\":[]}");
+        String otherIds = "\"999999999999999999\",".repeat(400);
+
+        for (String value : List.of("7", "null", "[7]", "[\"x\"]", "[\"0\"]", "[[\"7\"]]", "[\"7\"")) {
+            assertThat(freezeLatest("listed", ",\"ignoreConflicts\":" + value)
+                            .path("code")
+                            .asText())
+                    .isEqualTo("malformed_request");
+        }
+        for (String value : List.of("false", "[]", "[\"8\"]")) {
+            assertThat(freezeLatest("listed", ",\"ignoreConflicts\":" + value)
+                            .path("code")
+                            .asText())
+                    .isEqualTo("open_conflicts");
+        }
+        assertThat(freezeLatest("listed", ",\"ignoreConflicts\":[" + otherIds + "\"7\"]")
+                        .has("sha256"))
+                .isTrue();
+    }
+
     private static String getCode(String method, String path, String body) throws Exception {
         return cluster.sendRequest(method, path, body).body().path("code").asText();
     }

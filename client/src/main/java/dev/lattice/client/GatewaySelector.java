@@ -64,6 +64,10 @@ final class GatewaySelector {
 
     private int returnFailureCount;
     private int redirectCount;
+
+    /** Whether the next {@link Reason#RETURN} follows a redirect at once, instead of the return delay. */
+    private boolean isFollowingRedirect;
+
     private int lostComparisonCount;
     private boolean hasReturnedSinceLoss;
 
@@ -108,7 +112,10 @@ final class GatewaySelector {
     @Nullable
     URI selectUrl(Reason reason, List<URI> pendingUrls, boolean isConnected, RandomGenerator random) {
         if (reason == Reason.RETURN) {
-            hasReturnedSinceLoss = true;
+            if (!isFollowingRedirect) {
+                hasReturnedSinceLoss = true;
+                redirectCount = 0;
+            }
             return pendingUrls.isEmpty() ? preferredUrl : null;
         }
         var avoidedUrls = new HashSet<>(triedUrls);
@@ -141,6 +148,7 @@ final class GatewaySelector {
     }
 
     void handleOpened(URI url) {
+        isFollowingRedirect = false;
         currentUrl = url;
         if (isAtPreferredUrl()) {
             returnFailureCount = 0;
@@ -174,7 +182,8 @@ final class GatewaySelector {
         if (followsRoute) {
             preferUrl(routeRedirects ? routes.get(0) : currentUrl);
         }
-        return followsRoute && routeRedirects && ++redirectCount <= MAX_REDIRECT_COUNT;
+        isFollowingRedirect = followsRoute && routeRedirects && ++redirectCount <= MAX_REDIRECT_COUNT;
+        return isFollowingRedirect;
     }
 
     /** A further loss counts only after an attempt to return. Otherwise a fault of the other gateway sent the client back. */
@@ -194,6 +203,7 @@ final class GatewaySelector {
 
     /** Prefers another gateway once the preferred one seems to have been removed. */
     void handleReturnFailure() {
+        isFollowingRedirect = false;
         if (++returnFailureCount == MAX_RETURN_FAILURE_COUNT) {
             preferUrl(routeRedirects ? routes.get(0) : currentUrl);
         }

@@ -82,6 +82,27 @@ class GatewaySelectorTest {
                 .containsExactly(true, true, true, false);
     }
 
+    @Test
+    void followsRedirectsAgainAfterReturnDelay() {
+        Stream.of("http://b:1", "http://c:1", "http://b:1", "http://c:1").forEach(this::followRedirect);
+
+        assertThat(Stream.of("http://b:1", "http://c:1", "http://b:1", "http://c:1")
+                        .map(this::followRedirect))
+                .containsExactly(true, true, true, false);
+    }
+
+    @Test
+    void redirectToPreferredGatewayDoesNotDoubleReturnDelay() {
+        selector.handleLostComparison();
+        selector.handleOpened(selectUrl(Reason.LEAVE));
+        assertThat(followRedirect("http://a:1")).isTrue();
+
+        selector.handleLostComparison();
+
+        assertThat(Duration.ofNanos(selector.drawReturnDelayNanos(new SplittableRandom(1))))
+                .isLessThan(Duration.ofSeconds(60));
+    }
+
     private boolean followRedirect(String... routeUrls) {
         boolean returnsNow = selector.handleRoute(new Route(true, List.of(routeUrls), KEY, false));
         selector.handleOpened(selectUrl(Reason.RETURN));

@@ -98,6 +98,18 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
         return shards.stream().filter(condition).map(ShardView::getShard).toList();
     }
 
+    /** Returns whether {@code shard} has no owner with a quorum, or too many stalled, full or failing disks to save an edit. */
+    public boolean isUnserved(ShardView shard) {
+        List<NodeView> replicas =
+                shard.record().replicas().stream().map(this::getNode).toList();
+        long badDiskCount = replicas.stream()
+                .flatMap(node -> node.getLiveStatus().stream())
+                .filter(status -> !status.diskHealthy())
+                .count();
+        long liveCount = replicas.stream().filter(NodeView::isLive).count();
+        return !shard.served() || (badDiskCount > 0 && liveCount - badDiskCount <= replicas.size() / 2);
+    }
+
     /** Returns the nodes that are not live, except those that were drained or removed and hold no replica. */
     public List<String> findMissingNodes() {
         return nodes.values().stream()

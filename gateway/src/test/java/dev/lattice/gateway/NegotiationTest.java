@@ -2,6 +2,7 @@ package dev.lattice.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.FeatureLevel;
@@ -12,17 +13,20 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a connection may use, and which documents it may read. */
 class NegotiationTest {
     private static final ClientMessage.Submit CONTINUATION =
             new ClientMessage.Submit(1, 1, 0, DeltaCodec.encode(Delta.insertAt(0, "x")), true);
 
-    private final GatewayFixture fixture = new GatewayFixture();
+    private GatewayFixture fixture = new GatewayFixture();
     private long lastClientSeq;
 
     @Test
@@ -96,8 +100,10 @@ class NegotiationTest {
         assertThat(isAnnounced(openClient(4, 1), 0, 1, 0)).isFalse();
     }
 
-    @Test
-    void announcesEveryEditOfALevel3ClientThatMayBeAnUndo() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void announcesEveryEditOfALevel3ClientThatMayBeAnUndo(int clusterLevel) {
+        fixture = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), clusterLevel);
         FakeConnection older = openClient(3, 1);
         isAnnounced(older, 0, 1, 0);
         byte[] insert = DeltaCodec.encode(Delta.insertAt(0, "x"));
@@ -113,7 +119,19 @@ class NegotiationTest {
                 .isTrue();
         assertThat(isAnnounced(older, new ClientMessage.Submit(5, 5, 0, insert, true, 0)))
                 .isFalse();
-        assertThat(isAnnounced(openClient(4, 1), new ClientMessage.Submit(6, 6, 0, insert, false, 0)))
+        byte[] backspace = DeltaCodec.encode(Delta.builder().retain(1).delete(1).build());
+        byte[] splitDeletion =
+                DeltaCodec.encode(Delta.builder().delete(1).retain(1).delete(1).build());
+        assertThat(isAnnounced(older, new ClientMessage.Submit(6, 6, 0, backspace, false, 0)))
+                .isFalse();
+        assertThat(isAnnounced(older, new ClientMessage.Submit(7, 7, 0, splitDeletion, false, 0)))
+                .isTrue();
+
+        FakeConnection newer = openClient(4, 1);
+        assertThat(isAnnounced(newer, new ClientMessage.Submit(8, 8, 0, insert, false, 0)))
+                .as("the first edit, for which level 3 has no provisional original")
+                .isEqualTo(clusterLevel == 3);
+        assertThat(isAnnounced(newer, new ClientMessage.Submit(9, 9, 0, insert, false, 0)))
                 .isFalse();
     }
 

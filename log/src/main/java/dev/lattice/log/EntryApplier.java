@@ -36,6 +36,11 @@ public interface EntryApplier {
     /** Throws a {@code StorageException} that reports corruption if {@code value} marks a damaged partition. */
     default void checkValue(KeyValueReader.KeyValue value) {}
 
+    /** Returns whether {@code value} marks a deleted partition, which has no other value and never changes again. */
+    default boolean isTombstone(KeyValueReader.KeyValue value) {
+        return false;
+    }
+
     /**
      * Returns the key prefix of the partition that contains {@code key}, or of the first one after it. No prefix starts
      * with another. A repair takes all values of a partition from one replica. By default, a shard is one partition.

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param stablePeriodNanos how long a node must be healthy before ownership moves to it by plan
  * @param retentionNanos how long applied entries are kept for catch-up
  * @param retentionBytes how many bytes of applied entries a node keeps for catch-up
- * @param batchBytes the size at which a message, an apply batch or a copy chunk is split
+ * @param batchBytes the size at which a message, an apply batch or a copy chunk is split; a backlog can enlarge an apply batch
  * @param maxShardBacklogBytes the unapplied bytes at which a shard stops admitting entries
  * @param maxNodeBacklogBytes the unapplied bytes at which a node stops admitting entries
  * @param copyBytesPerSecond the rate at which a node receives shard copies
@@ -68,6 +68,11 @@ public record LogSettings(
     /** Returns these settings with another flush interval, which trades latency for CPU (journal/log-flush-interval.md). */
     public LogSettings withFlushInterval(long flushIntervalNanos) {
         return withTuning(flushIntervalNanos, applyIntervalNanos, checkpointIntervalNanos, retentionNanos, batchBytes);
+    }
+
+    /** Returns the largest page of a catch-up in multiples of {@code batchBytes}, which is 8 with the defaults. */
+    public int getMaxPageBatchCount() {
+        return (int) Math.max(8, maxShardBacklogBytes / 2 / batchBytes);
     }
 
     /** Returns how long a link may be silent before it is closed. */

@@ -12,9 +12,12 @@ import dev.lattice.runtime.storage.StorageException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a shard with a key that its sources cannot read. */
@@ -100,11 +103,13 @@ class CopyGapsTest {
                 "the move",
                 () -> cluster.getRecord(0).replicas().contains(nodes.get(3).getNodeId()));
         assertOnlyDamagedKeyIsUnreadable(3);
-
         nodes.get(2).start();
-        cluster.runFor(Duration.ofSeconds(60));
+        cluster.waitUntil("the deletion", () -> getStore(2).get(getDamagedKey()) == null);
 
-        assertThat(getStore(2).get(getDamagedKey())).isNotNull();
+        for (int nodeIndex : List.of(0, 1, 3)) {
+            assertThat(getStore(nodeIndex).get(getDamagedKey()))
+                    .isEqualTo(values.get(10).value());
+        }
     }
 
     @Test
@@ -120,9 +125,6 @@ class CopyGapsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A replica that is behind the retained log does not copy a shard with gaps",
-            withExceptions = AssertionError.class)
     void outdatedReplicaCatchesUp() {
         nodes.get(2).kill();
         commitAndCompactEntries();
@@ -135,6 +137,55 @@ class CopyGapsTest {
         assertThat(nodes.get(2).getLog().getCommitIndex(0)).isGreaterThanOrEqualTo(commitIndex);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaBehindRetainedEntriesRepairsUnchangedKey(boolean isReplaced) {
+        nodes.get(2).kill();
+        cluster.setPlan(0, nodes.get(1), nodes.subList(0, 3));
+        commitAndCompactEntries();
+        damageReplicas(0, 1);
+        if (isReplaced) {
+            replaceThirdReplica();
+        }
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(getStore(0).get(getDamagedKey())).isEqualTo(values.get(10).value());
+        // The harness serves no epoch that it has begun with a damaged store.
+        List<TestNode> replicas = List.of(nodes.get(0), nodes.get(1), nodes.get(isReplaced ? 3 : 2));
+        cluster.setPlan(0, replicas.get(2), replicas);
+        cluster.assertReplicasConverge();
+        assertThat(nodes.get(2).readStoredEntries(0).isEmpty()).isEqualTo(isReplaced);
+    }
+
+    /** The outdated replica lacks the damaged key, which must not become absent. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaBehindRetainedEntriesRepairsNoKeyThatHasChangedSince(boolean isReplaced) {
+        damageKeyThatThirdReplicaLacks();
+        if (isReplaced) {
+            replaceThirdReplica();
+        }
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertOnlyDamagedKeyIsUnreadable(0);
+        assertOnlyDamagedKeyIsUnreadable(1);
+        assertThat(nodes.get(2).readStoredEntries(0)).hasSize(1000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replica that is behind the retained log does not copy a shard with gaps",
+            withExceptions = AssertionError.class)
+    void outdatedReplicaCatchesUpAlthoughUnreadableKeyHasChanged() {
+        damageKeyThatThirdReplicaLacks();
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(nodes.get(2).getLog().getCommitIndex(0)).isGreaterThan(2000);
+    }
+
     @Test
     void replicaWithoutAppliedPositionKeepsOnlyReadableValue() {
         nodes.get(2).kill();
@@ -145,6 +196,23 @@ class CopyGapsTest {
         cluster.runFor(Duration.ofSeconds(60));
 
         assertThat(getStore(2).get(getDamagedKey())).isNotNull();
+    }
+
+    private void damageKeyThatThirdReplicaLacks() {
+        nodes.get(2).kill();
+        commitAndCompactEntries();
+        values.clear();
+        getStore(0).scanRange(START_KEY, END_KEY, values::add);
+        // The last value of the third replica then directly precedes the damaged one.
+        Collections.rotate(values, -990);
+        damageReplicas(0, 1);
+    }
+
+    private void replaceThirdReplica() {
+        cluster.setPlan(0, nodes.get(0), List.of(nodes.get(0), nodes.get(1), nodes.get(3)));
+        cluster.waitUntil(
+                "the move",
+                () -> cluster.getRecord(0).replicas().contains(nodes.get(3).getNodeId()));
     }
 
     private void commitAndCompactEntries() {

@@ -64,6 +64,135 @@ class ReplicaLagTest {
                 .isLessThan(25);
     }
 
+    /** The owner commits more than two pages per round trip. */
+    @Test
+    void catchUpGainsOnOwnerThatAppendsSeveralPagesPerRoundTrip() {
+        var settings = LogSettings.DEFAULT;
+        var slowCluster = LogCluster.startCluster(
+                3,
+                1,
+                settings.withCompaction(
+                        settings.applyIntervalNanos(),
+                        settings.checkpointIntervalNanos(),
+                        settings.retentionNanos(),
+                        512));
+        TestNode source = slowCluster.getNode(0);
+        TestNode lagging = slowCluster.getNode(2);
+        lagging.stopAndWait();
+        slowCluster.getNetwork().setDelayRange(Duration.ofMillis(25), Duration.ofMillis(25));
+
+        for (int count = 0; count < 1000; count++) {
+            if (count == 100) {
+                lagging.start();
+            }
+            assertThat(source.getUser().tryAppend(0, 600)).isPresent();
+            slowCluster.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(source.getLog().getCommitIndex(0) - lagging.getLog().getCommitIndex(0))
+                .isLessThan(25);
+    }
+
+    /** The owner applies slower than it commits, so its applied index advances during every probe. */
+    @Test
+    void catchUpPassesAppliedIndexOfOwnerWithApplyBacklog() {
+        var settings = LogSettings.DEFAULT;
+        var slowCluster = LogCluster.startCluster(
+                3,
+                1,
+                settings.withCompaction(
+                        settings.applyIntervalNanos(),
+                        settings.checkpointIntervalNanos(),
+                        settings.retentionNanos(),
+                        512));
+        TestNode source = slowCluster.getNode(0);
+        TestNode lagging = slowCluster.getNode(2);
+        lagging.stopAndWait();
+        slowCluster.getNetwork().setDelayRange(Duration.ofMillis(50), Duration.ofMillis(50));
+        source.getDisk().setMaxDelay(Duration.ofMillis(40));
+
+        for (int count = 0; count < 1500; count++) {
+            if (count == 200) {
+                lagging.start();
+            }
+            assertThat(source.getUser().tryAppend(0, 600)).isPresent();
+            slowCluster.runFor(Duration.ofMillis(25));
+        }
+
+        assertThat(source.getLog().getCommitIndex(0) - lagging.getLog().getCommitIndex(0))
+                .isLessThan(25);
+    }
+
+    /** Eight batches hold eight entries, and the owner appends twenty per round trip. */
+    @Test
+    void catchUpGainsOnOwnerThatAppendsOverEightSmallBatchesPerRoundTrip() {
+        var settings = LogSettings.DEFAULT;
+        var slowCluster = LogCluster.startCluster(
+                3,
+                1,
+                settings.withCompaction(
+                        settings.applyIntervalNanos(),
+                        settings.checkpointIntervalNanos(),
+                        settings.retentionNanos(),
+                        512));
+        TestNode source = slowCluster.getNode(0);
+        TestNode lagging = slowCluster.getNode(2);
+        lagging.stopAndWait();
+        slowCluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
+
+        for (int count = 0; count < 8000; count++) {
+            if (count == 1000) {
+                lagging.start();
+            }
+            assertThat(source.getUser().tryAppend(0, 600)).isPresent();
+            slowCluster.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(countLaggingReplicas(lagging)).isZero();
+    }
+
+    /** The owner appends 3 MB/s, which is nearly two batches between the last page and the reply to its next probe. */
+    @Test
+    void catchUpEndsAlthoughOwnerAppliesBatchInEachRoundTrip() {
+        follower.stopAndWait();
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(150), Duration.ofMillis(150));
+
+        for (int count = 0; count < 300; count++) {
+            if (count == 40) {
+                follower.start();
+            }
+            assertThat(owner.getUser().tryAppend(0, 150_000)).isPresent();
+            cluster.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(countLaggingReplicas(follower)).isZero();
+    }
+
+    /** Each entry fills a batch, and they arrive faster than the disk applies single batches. */
+    @Test
+    void replicaWithSlowDiskAppliesBacklogOfSmallBatchesWithinTenSeconds() {
+        var settings = LogSettings.DEFAULT;
+        var slowCluster = LogCluster.startCluster(
+                3,
+                1,
+                settings.withCompaction(
+                        settings.applyIntervalNanos(),
+                        settings.checkpointIntervalNanos(),
+                        settings.retentionNanos(),
+                        512));
+        TestNode source = slowCluster.getNode(0);
+        TestNode lagging = slowCluster.getNode(2);
+        lagging.getDisk().setMaxDelay(Duration.ofMillis(40));
+        for (int count = 0; count < 2000; count++) {
+            assertThat(source.getUser().tryAppend(0, 600)).isPresent();
+            slowCluster.runFor(Duration.ofMillis(5));
+        }
+
+        slowCluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(lagging.readStoredEntries(0).size()).isGreaterThanOrEqualTo(2000);
+    }
+
     @Test
     void bothEndsReportCutLinkOfIdleShardUntilItHeals() {
         cluster.partitionNodes(owner, follower);

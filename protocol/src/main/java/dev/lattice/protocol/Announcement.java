@@ -1,5 +1,6 @@
 package dev.lattice.protocol;
 
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -13,6 +14,11 @@ public final class Announcement {
     private static final byte[] PREFIX = new Original(1, 0, List.of()).toBytes();
 
     private Announcement() {}
+
+    /** Returns whether a client or a gateway with {@code maxFeatureLevel} sends announcements. It does so from level 3. */
+    public static boolean isSupportedBy(int maxFeatureLevel) {
+        return Feature.PROVISIONAL_ORIGINALS.isEnabledAt(maxFeatureLevel);
+    }
 
     public static Originals addTo(Originals originals) {
         return new Originals(
@@ -34,16 +40,20 @@ public final class Announcement {
     }
 
     /**
-     * Returns whether an edit of a client that sends no announcements may contain an undo. The insert of an undo is never a
-     * continuation, but its deletion can be composed into one. {@code encodedDelta} need not be valid.
+     * Returns whether an edit of the SDK of 0.3.0 may contain an undo that it marks. That is one which inserts text, or deletes
+     * on both sides of another user's text. The insert of an undo is never a continuation, but its deletions can be composed
+     * into one. {@code encodedDelta} need not be valid.
      */
     public static boolean mayContainUndo(byte[] encodedDelta, boolean continuation) {
-        if (!continuation || encodedDelta.length > Limits.MAX_SMALL_EDIT_BYTES) {
+        if (encodedDelta.length > Limits.MAX_SMALL_EDIT_BYTES) {
             return true;
         }
         try {
             Delta delta = DeltaCodec.decode(encodedDelta);
-            return delta.getLengthChange() < delta.getInsertedLength();
+            if (delta.getInsertedLength() > 0) {
+                return !continuation || delta.getLengthChange() < delta.getInsertedLength();
+            }
+            return delta.getComponents().stream().filter(Component::isDelete).count() > 1;
         } catch (InvalidDeltaException exception) {
             return false;
         }

@@ -46,6 +46,10 @@ public enum Feature {
     COPY_GAPS(4),
     /** Every node answers repair requests, and a damaged replica marks each document whose records it cannot apply. */
     IN_PLACE_REPAIRS(4),
+    /** A replica stores the index of the last entry that has changed each document. */
+    CHANGE_INDEX(4),
+    /** A sequencer stores a copy of the revocations and of the feature level. */
+    LOCAL_METADATA(4),
     /** An edit may carry provisional originals. */
     PROVISIONAL_ORIGINALS(4);
 

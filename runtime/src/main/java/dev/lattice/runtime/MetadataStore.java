@@ -53,10 +53,11 @@ public interface MetadataStore {
 
     /**
      * Like {@link #watchTable}, for a listener that accepts versions in any order. After each connection to the coordinators,
-     * which may have lost writes, it runs {@code onReset}, and then reports reused versions too.
+     * which may have lost writes, it passes to {@code onReset} each reported key whose record has changed or is
+     * absent, and then reports reused versions of that key too.
      */
     default <T> void watchTableWithResets(
-            MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Runnable onReset) {
+            MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Consumer<String> onReset) {
         watchTable(table, listener);
     }
 }

@@ -10,6 +10,7 @@ import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Adds revocations to the coordinators, one at a time so that concurrent requests do not conflict. */
@@ -23,9 +24,17 @@ public final class RevocationWriter {
 
     private final EventLoop loop;
     private final MetadataStore metadata;
+    private final BiConsumer<String, RevocationBucket> writeListener;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
 
     public RevocationWriter(EventLoop loop, MetadataStore metadata) {
+        this(loop, metadata, (key, bucket) -> {});
+    }
+
+    /** Passes {@code writeListener} each bucket that the coordinators have stored, before the callback of its request. */
+    public RevocationWriter(
+            EventLoop loop, MetadataStore metadata, BiConsumer<String, RevocationBucket> writeListener) {
+        this.writeListener = writeListener;
         this.loop = loop;
         this.metadata = metadata;
     }
@@ -86,6 +95,7 @@ public final class RevocationWriter {
                 StoredRevocation effective = bucket.get()
                         .findFulfilling(requests.element().revocation())
                         .orElseThrow();
+                writeListener.accept(key, bucket.get());
                 finishRequest(new DocumentResponse.Committed(effective.issuedBeforeMillis()));
             } else if (attempt < MAX_ATTEMPT_COUNT) {
                 startAttempt(attempt + 1);
@@ -103,7 +113,7 @@ public final class RevocationWriter {
                 request.callback().accept(createFailure(ErrorCode.OVERLOADED, "the coordinators did not answer")));
     }
 
-    private static Failure createFailure(ErrorCode code, String cause) {
+    public static Failure createFailure(ErrorCode code, String cause) {
         return new Failure(code, "Cannot store the revocation: " + cause, RETRY_MILLIS);
     }
 

@@ -7,6 +7,7 @@ import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.Network;
+import dev.lattice.runtime.storage.BlobStore;
 import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
@@ -20,6 +21,8 @@ import dev.lattice.sequencer.link.ServiceContext;
 import dev.lattice.sequencer.link.ShardDirectory;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.ServedShards;
+import dev.lattice.sequencer.store.FeatureLevelStore;
+import dev.lattice.sequencer.store.RevocationStore;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,13 +36,16 @@ public final class SequencerNode {
     private final LogEnvironment environment;
     private final ReplicatedLog log;
     private final SequencerSettings settings;
+    private final RevocationStore revocationStore;
     private @Nullable ClusterMember member;
     private boolean stopping;
 
-    public SequencerNode(LogEnvironment environment, ReplicatedLog log, SequencerSettings settings) {
+    public SequencerNode(
+            LogEnvironment environment, ReplicatedLog log, BlobStore revocationFiles, SequencerSettings settings) {
         this.environment = environment;
         this.log = log;
         this.settings = settings;
+        this.revocationStore = new RevocationStore(environment, revocationFiles);
     }
 
     /** Starts the log. Gateways are served once it has joined the cluster. */
@@ -99,7 +105,7 @@ public final class SequencerNode {
                     activeDocuments,
                     new ConflictWorkers(environment.loop(), environment.getClusterLevel(), metrics),
                     directory,
-                    new RevocationRelay(environment.loop(), environment.metadata()),
+                    new RevocationRelay(environment.loop(), environment.metadata(), revocationStore),
                     new KeyedRequests(shards),
                     metrics);
             var health = new SequencerHealth(environment, log, directory, shards.getStampClock());
@@ -117,8 +123,16 @@ public final class SequencerNode {
                     .network()
                     .listen(
                             Network.Service.ADMIN,
-                            link -> new AdminSession(environment, log, shards, health::countGateways, gateways, link));
+                            link -> new AdminSession(
+                                    environment,
+                                    log,
+                                    shards,
+                                    health::countGateways,
+                                    gateways,
+                                    context.revocations(),
+                                    link));
             statusReporter.start();
+            new FeatureLevelStore(environment).start();
         }
 
         @Override

@@ -198,14 +198,163 @@ class ConflictTest {
         assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
     }
 
-    @Test
-    @ExpectedToFail(value = "The wording is saved twice, and marked", withExceptions = AssertionError.class)
-    void savesAWordingThatTwoRequestsChooseOnce() {
+    /** After a failover, the second choice is rebased through the stored log. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void savesAWordingThatTwoRequestsChooseOnce(boolean hasFailover) {
         mergePrices(1);
+        assertThat(listConflicts("")).hasSize(1);
         replaceText("carol", 3, 6, "300", 1);
-        replaceText("dave", 3, 6, "300", 1);
+        gateway.call(DOCUMENT_ID, FakeGateway.createEdit("other", 1, 4, Delta.insertAt(0, "So ")));
+        if (hasFailover) {
+            fixture.log.failOver(0);
+        }
+        var choice = FakeGateway.createEdit(
+                "late", 1, 3, Delta.builder().retain(4).insert("300").delete(6).build());
+
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, choice))).isEqualTo(ErrorCode.SEQ_MISMATCH);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("So Pay 300 now\n");
+        assertThat(listConflicts("")).isEmpty();
+        gateway.call(DOCUMENT_ID, FakeGateway.createEdit("other", 2, 5, Delta.deleteAt(7, 1)));
+        fixture.log.failOver(0);
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, choice))).isEqualTo(ErrorCode.CLIENT_CLOSED);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("So Pay 00 now\n");
+    }
+
+    @Test
+    void savesAWordingOfADismissedConflictOnce() {
+        mergePrices(1);
+        long conflictId = listConflicts("").get(0).id();
+        gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(conflictId));
+        Delta choice = Delta.builder().retain(4).insert("300").delete(6).build();
+
+        for (String clientId : List.of("first", "second")) {
+            gateway.call(DOCUMENT_ID, FakeGateway.createEdit(clientId, 1, 3, choice));
+        }
 
         assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay 300 now\n");
+    }
+
+    /** The dismissal is read from the unapplied records, or from the store. Version 4 had no conflict. */
+    @ParameterizedTest
+    @CsvSource({"false, 3, 300", "true, 3, 300", "true, 4, 300300"})
+    void refusesARepeatedChoiceOnlyInAVersionThatHadTheDismissedConflict(
+            boolean appliesEntries, long baseSeq, String expected) {
+        fixture.log.appliesEntries = appliesEntries;
+        mergePrices(1);
+        gateway.call(
+                DOCUMENT_ID,
+                new DocumentRequest.ResolveConflict(listConflicts("").get(0).id()));
+        submitEdit(DOCUMENT_ID, "erin", "c", 3, Delta.insertAt(14, "."), 1);
+        fixture.log.failOver(0);
+        Delta choice = Delta.builder().retain(4).insert("300").delete(6).build();
+
+        submitEdit(DOCUMENT_ID, "carol", "c", baseSeq, choice, 1);
+        submitEdit(DOCUMENT_ID, "dave", "c", baseSeq, choice, 1);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay " + expected + " now.\n");
+    }
+
+    /** Each edit is no choice: its text is no wording, or its range is not the conflict's. */
+    @ParameterizedTest
+    @CsvSource({"6, 400, 400400", "5, 300, 3003000", "7, 300, 300300now"})
+    void mergesEqualReplacementsThatAreNoChoices(int length, String text, String expected) {
+        mergePrices(1);
+        assertThat(listConflicts("")).hasSize(1);
+
+        replaceText("carol", 3, length, text, 1);
+        replaceText("dave", 3, length, text, 1);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).startsWith("Pay " + expected);
+    }
+
+    @Test
+    void refusesAChoiceWhileAnSdkHasYetToDeleteItsOwnCopy() {
+        mergePrices(1);
+        assertThat(listConflicts("")).hasSize(1);
+        gateway.subscribe(DOCUMENT_ID);
+        Delta choice = Delta.builder().retain(4).insert("300").delete(6).build();
+        replaceText("carol", 3, 6, "300", 1);
+        gateway.submitEdit("sdk", 1, 3, choice);
+        fixture.runForMillis(100);
+
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, FakeGateway.createEdit("late", 1, 3, choice))))
+                .isEqualTo(ErrorCode.SEQ_MISMATCH);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A mark without its text has no known choices", withExceptions = AssertionError.class)
+    void savesAWordingOfAStoredEmptyMarkOnce() {
+        replaceText("alice", 1, 3, "", 1);
+        var wordings = List.of(new Conflict.Wording("alice", DeltaCodec.encode(Delta.insertAt(0, "250"))));
+        var conflict = new Conflict(7, 2, 4, 4, List.of("alice", "bob"), wordings);
+        fixture.log.stopServing();
+        fixture.log.replicateRecord(new LogRecord.ConflictReport(DOCUMENT_ID, StoredMark.withoutText(conflict)));
+        fixture.log.startServing();
+        fixture.runForMillis(2000);
+
+        for (String clientId : List.of("first", "second")) {
+            gateway.call(DOCUMENT_ID, FakeGateway.createEdit(clientId, 1, 2, Delta.insertAt(4, "250")));
+        }
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay 250 now\n");
+    }
+
+    /** The wording "2" is deleted text, which only a reader or a user with the history permission can choose. */
+    @ParameterizedTest
+    @CsvSource({
+        "alice, 3, 4, false, 'Pay 2 now'",
+        "carol, 1, 4, false, 'Pay 2 now'",
+        "carol, 1, 4, true, 'Pay 2 now'",
+        "carol, 3, 4, false, 'Pay 22 now'",
+        "carol, 1, 8, false, 'Pay  now22'"
+    })
+    void savesAWordingOfAnEmptyPassageOnce(
+            String user, long firstReadableSeq, int index, boolean isDismissed, String expected) {
+        submitEdit(DOCUMENT_ID, "alice", "c", 1, Delta.deleteAt(4, 2), 1);
+        submitEdit(DOCUMENT_ID, "bob", "c", 1, Delta.deleteAt(5, 2), 1);
+        Conflict conflict = listConflicts("").get(0);
+        assertThat(conflict.end()).isEqualTo(conflict.start());
+        if (isDismissed) {
+            gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(conflict.id()));
+        }
+
+        submitEdit(DOCUMENT_ID, "bob", "choice", 3, Delta.insertAt(index, "2"), 1);
+        submitEdit(DOCUMENT_ID, "dave", "c", 4, Delta.insertAt(0, "So "), 1);
+        listConflicts("");
+        submitEdit(DOCUMENT_ID, user, "choice", 3, Delta.insertAt(index, "2"), firstReadableSeq);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("So " + expected + "\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 300, 500300", "3000, 300, 3000300", "'', 'Pay ', 'Pay '"})
+    void mergesAChoiceThatRepeatsNoConcurrentInsert(String firstText, String secondText, String expected) {
+        mergePrices(1);
+        assertThat(listConflicts("")).hasSize(1);
+
+        replaceText("carol", 3, 6, firstText, 1);
+        replaceText("dave", 3, 6, secondText, 1);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay " + expected + " now\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesARestoreOfTextThatAnUndoHasRestored(boolean hasFailover) {
+        replaceText("alice", 1, 4, "", 1);
+        replaceText("bob", 2, 0, "250 ", 1);
+        if (hasFailover) {
+            fixture.log.failOver(0);
+        }
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var restore = FakeGateway.createEdit("restore:1:2", 1, 2, Delta.insertAt(4, "250 "));
+            assertThat(getErrorCode(gateway.call(DOCUMENT_ID, restore))).isEqualTo(ErrorCode.SEQ_MISMATCH);
+        }
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay 250 now\n");
     }
 
     @Test
@@ -305,11 +454,16 @@ class ConflictTest {
     private void replaceText(
             String documentId, String user, long baseSeq, int length, String text, long firstReadableSeq) {
         Delta edit = Delta.builder().retain(4).insert(text).delete(length).build();
-        var originals = new Originals(Originals.encodeEdit(1, baseSeq, edit), firstReadableSeq);
-        assertThat(gateway.call(
-                        documentId,
-                        new DocumentRequest.SubmitEdit(user, "c", 1, baseSeq, DeltaCodec.encode(edit), originals)))
+        assertThat(submitEdit(documentId, user, "c", baseSeq, edit, firstReadableSeq))
                 .isInstanceOf(DocumentResponse.Committed.class);
+    }
+
+    private DocumentResponse submitEdit(
+            String documentId, String user, String clientId, long baseSeq, Delta edit, long firstReadableSeq) {
+        var originals = new Originals(Originals.encodeEdit(1, baseSeq, edit), firstReadableSeq);
+        return gateway.call(
+                documentId,
+                new DocumentRequest.SubmitEdit(user, clientId, 1, baseSeq, DeltaCodec.encode(edit), originals));
     }
 
     private DocumentResponse storeMark(long conflictId) {

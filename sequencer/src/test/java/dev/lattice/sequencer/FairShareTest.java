@@ -105,6 +105,15 @@ class FairShareTest {
 
     @Test
     void followsMarksThroughLargeEditsWithinTheirUsersShare() {
+        assertMarksFollowWithinShare(1, "x ".repeat(5000));
+    }
+
+    @Test
+    void followsMarksThroughManySmallEditsWithinTheirUsersShare() {
+        assertMarksFollowWithinShare(5, "x ".repeat(100));
+    }
+
+    private void assertMarksFollowWithinShare(int editCount, String text) {
         List<String> documentIds =
                 IntStream.range(0, 100).mapToObj(index -> "marked-" + index).toList();
         for (String documentId : documentIds) {
@@ -113,7 +122,11 @@ class FairShareTest {
         }
         // The workers stop, so that the listings below start all rounds at once.
         fixture.runForMillis(15_000);
-        documentIds.forEach(id -> gateway.call(id, createEdit("c", 1, 1, Delta.insertAt(0, "x ".repeat(5000)))));
+        for (String documentId : documentIds) {
+            for (int seq = 1; seq <= editCount; seq++) {
+                gateway.call(documentId, createEdit("c", seq, seq, Delta.insertAt(0, text)));
+            }
+        }
         fixture.disk.setMaxDelay(Duration.ofMillis(50));
         List<Long> backlog = documentIds.stream()
                 .map(id -> gateway.sendRequest(id, new DocumentRequest.ListConflicts("")))

@@ -9,8 +9,11 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients edit while a freeze of the latest version waits. */
 class FreezeWaitTest {
@@ -31,22 +35,188 @@ class FreezeWaitTest {
     private String documentId = "";
     private int documentCount;
 
-    @Test
-    void savesEveryEditAtOnceAndTimesOutWhileClientsKeepChangingAdjacentWords() {
-        createDocument(FeatureLevel.HIGHEST);
+    /** Each client lacks the previous entry, so each may report a conflict. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void savesEveryEditAtOnceAndTimesOutWhileClientsKeepChangingAdjacentWordsConcurrently(int featureLevel) {
+        createDocument(featureLevel);
         gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a "));
         gateway.submitEdit("b", 1, 1, Delta.insertAt(0, "b "));
         fixture.runForMillis(100);
         long freezeId = requestFreeze();
         for (int index = 0; index < 20; index++) {
             fixture.runForMillis(950);
-            gateway.submitEdit("c" + index, 1, 3 + index, Delta.insertAt(0, "c "));
+            gateway.submitEdit("c" + index, 1, 2 + index, Delta.insertAt(0, (char) ('c' + index) + " "));
             fixture.runForMillis(50);
             assertThat(gateway.listStreamedEntries()).hasSize(3 + index);
         }
 
         assertThat(getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(gateway.awaitResponse(requestFreeze())).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    /** The announcement delays the freeze, and its client then marks another word or nothing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void freezesAnAcceptedConflictUnlessAnotherIsMarked(boolean hasLateMark) {
+        createDocument(4);
+        storeMark(1, 4, 7);
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(12, "y "));
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(TEXT.length() - 1, "x"), ANNOUNCEMENT);
+        fixture.runForMillis(100);
+        long freezeId = requestFreezeAccepting(1);
+        fixture.runForMillis(1000);
+        assertThat(gateway.hasResponse(freezeId)).isFalse();
+
+        if (hasLateMark) {
+            var mark = new Conflict(2, 3, 23, 29, List.of("user"), List.of());
+            gateway.call(documentId, new DocumentRequest.StoreConflict(mark));
+            assertThat(getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+        } else {
+            assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+        }
+    }
+
+    @Test
+    void refusesAnAcceptedConflictThatALaterOneHasJoined() {
+        createDocument(4);
+        storeMark(1, 4, 7);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(11, "x"));
+        fixture.runForMillis(100);
+        var mark = new Conflict(2, 2, 4, 12, List.of("other"), List.of());
+        gateway.call(documentId, new DocumentRequest.StoreConflict(mark));
+
+        assertThat(getErrorCode(gateway.awaitResponse(requestFreezeAccepting(1))))
+                .isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    void freezesAnAcceptedConflictWhileAClientTypesElsewhere() {
+        createDocument(4);
+        storeMark(1, 4, 7);
+        long freezeId = requestFreezeAccepting(1);
+        for (int index = 0; index < 50 && !gateway.hasResponse(freezeId); index++) {
+            gateway.submitEdit("a", index + 1, index + 1, Delta.insertAt(TEXT.length() - 1 + index, "x"));
+            fixture.runForMillis(100);
+        }
+
+        assertThat(gateway.hasResponse(freezeId)).isTrue();
+        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    /** In each turn, a client types {@code keys} before "now", with "<" for Backspace. */
+    @ParameterizedTest
+    @CsvSource({
+        "3, 'word ', 3000, true",
+        "4, 'word ', 3000, true",
+        "4, 'word ', 600, true",
+        "4, 'worf<d ', 3000, true",
+        "4, x, 3000, true",
+        "4, x, 2000, false",
+        "4, 'worf<d ', 1000, true",
+        "4, 'x<word ', 1000, true",
+        "4, ' worf<d', 1000, true",
+        "4, 'xy<', 1000, false"
+    })
+    void freezesWhileTwoClientsTakeTurnsUnlessOneMayReportTheOthersChange(
+            int featureLevel, String keys, int pauseMillis, boolean expectsFreeze) {
+        createDocument(featureLevel);
+        long[] clientSeqs = new long[2];
+        long seq = 1;
+        int index = TEXT.indexOf("now");
+        long freezeId = 0;
+        for (int turn = 0; freezeId == 0 || !gateway.hasResponse(freezeId); turn++) {
+            for (int keyIndex = 0; keyIndex < keys.length(); keyIndex++) {
+                char key = keys.charAt(keyIndex);
+                Delta edit = key == '<' ? replaceText(--index, 1, "") : Delta.insertAt(index++, "" + key);
+                gateway.submitEdit("c" + turn % 2, ++clientSeqs[turn % 2], seq++, edit);
+                fixture.runForMillis(100);
+            }
+            freezeId = turn == 1 ? requestFreeze() : freezeId;
+            fixture.runForMillis(pauseMillis);
+        }
+
+        assertThat(gateway.awaitResponse(freezeId))
+                .isInstanceOf(expectsFreeze ? DocumentResponse.Frozen.class : DocumentResponse.Failure.class);
+    }
+
+    /** Entries 2 and 3 delay the freeze by 4 s. Its next entries are sequential, and their client marks them after that. */
+    @ParameterizedTest
+    @ValueSource(strings = {"continued word", "replaced selection", "queued edit", "late edit"})
+    void waitsForTheMarkOfASequentialEdit(String cause) {
+        createDocument(3);
+        gateway.submitEdit("c", 1, 1, Delta.insertAt(TEXT.length() - 1, " c"));
+        gateway.submitEdit("d", 1, 1, Delta.insertAt(TEXT.length() - 1, " d"));
+        fixture.runForMillis(100);
+        long freezeId = requestFreeze();
+        fixture.runForMillis(cause.equals("queued edit") ? 3000 : 1300);
+        Delta firstEdit = switch (cause) {
+            case "continued word" -> Delta.insertAt(8, "no ");
+            case "queued edit" -> Delta.insertAt(TEXT.indexOf("never") + 2, "v");
+            default -> Delta.EMPTY;
+        };
+        gateway.submitEdit("a", 1, 3, firstEdit);
+        fixture.runForMillis(cause.equals("queued edit") ? 200 : 1000);
+        gateway.submitEdit("b", 1, 4, replaceText(8, cause.equals("replaced selection") ? 4 : 0, "not "));
+        fixture.runForMillis(500);
+        Delta secondEdit = switch (cause) {
+            case "continued word" -> Delta.insertAt(14, "t");
+            case "late edit" -> Delta.insertAt(8, "not ");
+            default -> Delta.insertAt(12, "not ");
+        };
+        gateway.submitEdit("a", 2, cause.equals("late edit") ? 4 : 5, secondEdit);
+        fixture.runForMillis(3000);
+
+        storeMark(6, 8, 15);
+
+        assertThat(getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    void freezesWhileATypistPressesBackspaceThroughAGatewayWithoutAnnouncements() {
+        createDocument(3);
+        downgradeGateway();
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(TEXT.length() - 1, "x"));
+        fixture.runForMillis(11_000);
+        gateway.submitEdit("a", 1, 2, replaceText(5, 1, ""));
+        fixture.runForMillis(100);
+
+        assertFreezesAtOnce();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The first key of a run may be an undo", withExceptions = AssertionError.class)
+    void freezesWhileClientsWithoutAnnouncementsKeepStartingRuns() {
+        createDocument(3);
+        downgradeGateway();
+        long freezeId = 0;
+        for (int turn = 0; turn < 8; turn++) {
+            gateway.submitEdit("c" + turn % 2, 1 + turn / 2, 1 + turn, Delta.insertAt(0, "word "));
+            freezeId = turn == 1 ? requestFreeze() : freezeId;
+            fixture.runForMillis(3000);
+        }
+
+        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @Test
+    void waitsForNoAnnouncementOfTheOnlyAuthor() {
+        createDocument(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a"), ANNOUNCEMENT);
+        gateway.submitEdit("a", 2, 1, Delta.insertAt(0, "a"), ANNOUNCEMENT);
+        fixture.runForMillis(100);
+
+        assertFreezesAtOnce();
+    }
+
+    @Test
+    void assumesNoUndoAtLevel3IfTheGatewayAddsAnnouncements() {
+        createDocument(3);
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(TEXT.length() - 1, "x"));
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a"));
+        fixture.runForMillis(100);
+
+        assertFreezesAtOnce();
     }
 
     @Test
@@ -85,14 +255,24 @@ class FreezeWaitTest {
         assertThat(getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
     }
 
-    /** At level 3, neither the client nor the gateway announces the mark. */
+    /** Neither the client nor the gateway of release 0.3.0 announces the mark. */
     @ParameterizedTest
-    @CsvSource({"3, false", "3, true", "4, false", "4, true"})
-    void waitsForTheMarkOfAnUndo(int featureLevel, boolean changesOwner) {
+    @CsvSource({
+        "3, false, false",
+        "3, false, true",
+        "3, true, false",
+        "3, true, true",
+        "4, true, false",
+        "4, true, true"
+    })
+    void waitsForTheMarkOfAnUndo(int featureLevel, boolean isAnnounced, boolean changesOwner) {
         createDocument(featureLevel);
+        if (!isAnnounced) {
+            downgradeGateway();
+        }
         gateway.submitEdit("a", 1, 1, replaceText(4, 3, "400"));
         fixture.runForMillis(20_000);
-        gateway.submitEdit("b", 1, 2, Delta.insertAt(7, "250"), featureLevel == 3 ? new byte[0] : ANNOUNCEMENT);
+        gateway.submitEdit("b", 1, 2, Delta.insertAt(7, "250"), isAnnounced ? ANNOUNCEMENT : new byte[0]);
         fixture.runForMillis(50);
         if (changesOwner) {
             fixture.log.failOver(0);
@@ -108,6 +288,7 @@ class FreezeWaitTest {
     @Test
     void neitherChecksAnAnnouncementNorWaitsForAnExpiredOne() {
         createDocument(FeatureLevel.HIGHEST);
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(TEXT.length() - 1, "x"));
         gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a"), ANNOUNCEMENT);
         gateway.submitEdit("a", 2, 1, Delta.insertAt(0, "a"), ANNOUNCEMENT);
         fixture.runForMillis(11_000);
@@ -172,11 +353,27 @@ class FreezeWaitTest {
         };
     }
 
+    private long requestFreezeAccepting(long conflictId) {
+        return gateway.sendRequest(documentId, new DocumentRequest.Freeze("admin", 0, true, "", List.of(conflictId)));
+    }
+
     private void createDocument(int featureLevel) {
         fixture.clusterLevel.raiseTo(featureLevel);
         documentId = "contract-" + ++documentCount;
         gateway.createDocument(documentId, TEXT);
         gateway.subscribe(documentId);
+    }
+
+    private void downgradeGateway() {
+        var identity = new GatewayIdentity("gateway", "", "", new NodeRelease("0.3.0", 3), "");
+        gateway.sendMessage(new GatewayMessage.Hello(identity, List.of()));
+    }
+
+    private void assertFreezesAtOnce() {
+        long freezeId = requestFreeze();
+        fixture.runForMillis(100);
+        assertThat(gateway.hasResponse(freezeId)).isTrue();
+        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
     }
 
     private long requestFreeze() {

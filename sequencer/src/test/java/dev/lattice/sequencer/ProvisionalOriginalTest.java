@@ -300,6 +300,21 @@ class ProvisionalOriginalTest {
     }
 
     @Test
+    void freezesAlthoughOtherClientsKeepChangingAdjacentWords() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a "));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(0, "b "));
+        fixture.runForMillis(100);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        for (int index = 0; index < 20; index++) {
+            fixture.runForMillis(1000);
+            gateway.submitEdit("c" + index, 1, 3 + index, Delta.insertAt(0, "c "));
+        }
+
+        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @Test
     void marksNoListItemsThatTwoTypistsAddBeforeANumber() {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
         gateway.submitEdit("a", 1, 1, Delta.insertAt(4, "1"));

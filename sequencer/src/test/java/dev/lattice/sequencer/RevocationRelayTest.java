@@ -9,10 +9,13 @@ import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevocationRelayTest {
     private final SequencerFixture fixture = new SequencerFixture();
@@ -64,6 +67,91 @@ class RevocationRelayTest {
         fixture.runForMillis(3_000);
 
         assertThat(listStoredRevocations()).hasSize(1).isEqualTo(expected);
+    }
+
+    @Test
+    void restoresRevocationsThatCoordinatorsHaveLostDuringPowerLoss() {
+        fixture.clusterLevel.raiseTo(4);
+        List<Revocation> expected = revokeUsers(fixture.process.getWallClockMillis());
+        fixture.runForMillis(10_000);
+
+        assertRestoredAfterPowerLoss(expected);
+    }
+
+    @Test
+    void restoresRevocationsThatDirectlyPrecedePowerLoss() {
+        fixture.clusterLevel.raiseTo(4);
+        assertRestoredAfterPowerLoss(revokeUsers(fixture.process.getWallClockMillis()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersOnlyAfterLocalCopyIsDurable(boolean isStopping) {
+        fixture.clusterLevel.raiseTo(4);
+        var revocation = new Revocation("ann", "deal", fixture.process.getWallClockMillis());
+        fixture.disk.setStalled(true);
+        if (isStopping) {
+            fixture.node.stop(() -> {});
+        }
+        fixture.simulation.schedule(Duration.ofMillis(300).toNanos(), () -> fixture.disk.setStalled(false));
+
+        assertThat(gateway.call("deal", new DocumentRequest.Revoke(revocation, "", List.of())))
+                .isInstanceOf(DocumentResponse.Committed.class);
+
+        assertRestoredAfterPowerLoss(List.of(revocation));
+    }
+
+    @Test
+    void fullDiskDelaysOnlyConfirmationOfRevocation() {
+        fixture.clusterLevel.raiseTo(4);
+        var revocation = new Revocation("ann", "deal", fixture.process.getWallClockMillis());
+        fixture.disk.setFull(true);
+
+        assertThat(getErrorCode(revokeTokens(1, revocation.issuedBeforeMillis())))
+                .isEqualTo(ErrorCode.INTERNAL_ERROR);
+        assertThat(gateway.listMessages(OwnerMessage.Revocations.class))
+                .flatMap(OwnerMessage.Revocations::revocations)
+                .contains(revocation);
+
+        fixture.disk.setFull(false);
+        assertThat(revokeTokens(1, revocation.issuedBeforeMillis() + 1))
+                .isEqualTo(new DocumentResponse.Committed(revocation.issuedBeforeMillis()));
+        assertRestoredAfterPowerLoss(List.of(revocation));
+    }
+
+    @Test
+    void savesEarlierRevocationsAfterRiseOfFeatureLevel() {
+        List<Revocation> expected = revokeUsers(fixture.process.getWallClockMillis());
+        assertThat(fixture.disk.getBlobStore().readBlobs()).isEmpty();
+
+        fixture.clusterLevel.raiseTo(4);
+        fixture.runForMillis(10_000);
+
+        assertRestoredAfterPowerLoss(expected);
+    }
+
+    @Test
+    void restoresRevocationsThatDirectlyPrecedeCleanStop() {
+        fixture.clusterLevel.raiseTo(4);
+        List<Revocation> expected = revokeUsers(fixture.process.getWallClockMillis());
+
+        fixture.node.stop(() -> {});
+        fixture.runForMillis(1_000);
+
+        assertRestoredAfterPowerLoss(expected);
+    }
+
+    /** The coordinators of the second fixture have no revocation. */
+    private void assertRestoredAfterPowerLoss(List<Revocation> expected) {
+        fixture.disk.dropUnsyncedWrites();
+        var restarted = new SequencerFixture(1, SequencerSettings.DEFAULT, fixture.disk::copyTo);
+        restarted.runForMillis(1_000);
+
+        assertThat(restarted.gateway.takeMessage(OwnerMessage.Revocations.class).revocations())
+                .containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(restarted.coordinator.getRecords(MetadataTable.REVOCATIONS).values())
+                .flatMap(bucket -> bucket.value().listRevocations())
+                .containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test

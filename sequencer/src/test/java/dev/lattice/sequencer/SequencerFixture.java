@@ -11,6 +11,7 @@ import dev.lattice.testkit.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** One simulated sequencer node on a {@link FakeLog}, with one gateway. */
 final class SequencerFixture {
@@ -32,10 +33,15 @@ final class SequencerFixture {
     }
 
     SequencerFixture(long seed, SequencerSettings settings) {
+        this(seed, settings, disk -> {});
+    }
+
+    SequencerFixture(long seed, SequencerSettings settings, Consumer<SimulatedDisk> prepareDisk) {
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation);
         coordinator = new SimulatedCoordinator(simulation, network);
         disk = new SimulatedDisk(simulation);
+        prepareDisk.accept(disk);
         process = new SimulatedProcess(simulation, NODE_ID);
         log = new FakeLog(process, disk.getStore());
         var environment = new LogEnvironment(
@@ -54,7 +60,7 @@ final class SequencerFixture {
                 disk.createParallelExecutor(process),
                 metrics);
         clusterLevel = environment.getClusterLevel();
-        node = new SequencerNode(environment, log, settings);
+        node = new SequencerNode(environment, log, disk.getBlobStore(), settings);
         node.start();
         runForMillis(10);
         gateway = new FakeGateway(simulation, network, "gateway");

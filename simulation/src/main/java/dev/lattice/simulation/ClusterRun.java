@@ -34,9 +34,6 @@ final class ClusterRun {
     private static final Duration MAX_CHECK_PAUSE = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** Covers a handover on the slowest links, and the unlogged checks that the new owner repeats. */
-    private static final Duration HANDOVER_TIME = Duration.ofMillis(500);
-
     final ScheduleContext context;
     final SimulatedCluster cluster;
     final Workload workload;
@@ -68,7 +65,7 @@ final class ClusterRun {
         waitForUsers();
         cluster.setOutageAllowed(true);
         workload.stopRequests();
-        waitForRepair();
+        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, () -> scrubCluster() && cluster.areShardsInCells());
         waitForUsers();
         workload.stopTyping();
         runFor(CONVERGENCE_TIME);
@@ -87,26 +84,6 @@ final class ClusterRun {
         checkBackgroundFailures();
     }
 
-    /** Moves into cells share the repair's timeout, but for their copies, whose time grows with the data. */
-    private void waitForRepair() {
-        long startNanos = context.getNanoTime();
-        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, this::scrubCluster);
-        long copyNanos = 0;
-        while (!(cluster.areShardsInCells() && scrubCluster())) {
-            long timeoutNanos = REPAIR_TIMEOUT.toNanos() + Math.min(copyNanos, REPAIR_TIMEOUT.toNanos());
-            if (context.getNanoTime() - startNanos >= timeoutNanos) {
-                throw createTimeoutError("every shard's move into one cell", Duration.ofNanos(timeoutNanos));
-            }
-            long copiedBytes = countCopiedBytes();
-            runFor(POLL_INTERVAL);
-            copyNanos += countCopiedBytes() > copiedBytes ? POLL_INTERVAL.toNanos() : 0;
-        }
-    }
-
-    private long countCopiedBytes() {
-        return context.getPathCounts().getOrDefault("lattice.log.copy.bytes", 0L);
-    }
-
     /** An owner pauses after each check, which reads the disk twice. So a backlog takes time, but must never stall. */
     private void waitForConflictChecks(DocumentHistory history) {
         int backlogCount = countPendingChecks();
@@ -114,13 +91,7 @@ final class ClusterRun {
                 MAX_CHECK_PAUSE.plus(cluster.getSettings().maxDiskDelay().multipliedBy(2));
         long deadlineNanos =
                 context.getNanoTime() + Math.max(CONVERGENCE_TIME.toNanos(), backlogCount * checkTime.toNanos());
-        String owner = cluster.getRecord(history.getDocumentId()).owner();
         while (history.hasPendingCheck()) {
-            String currentOwner = cluster.getRecord(history.getDocumentId()).owner();
-            if (!currentOwner.equals(owner)) {
-                owner = currentOwner;
-                deadlineNanos += HANDOVER_TIME.toNanos();
-            }
             int pendingCount = countPendingChecks();
             waitUntil(
                     "the conflict checks of %s, with pendingCount=%d of backlogCount=%d"

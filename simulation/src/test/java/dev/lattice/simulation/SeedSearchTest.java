@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeedSearchTest {
     /** Covers each single fault twice, with three times as many schedules of random faults. */
@@ -67,6 +68,34 @@ class SeedSearchTest {
                         "upload.abandoned",
                         "upload.repeated",
                         "upload.several-parts");
+    }
+
+    @Test
+    @ExpectedToFail(value = "An owner change delays the paced checks", withExceptions = AssertionError.class)
+    void conflictChecksEndInTimeDespiteOwnerChange() throws InterruptedException, ExecutionException {
+        assertSeedPasses(50_527_793);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The last of several shard copies ends late", withExceptions = AssertionError.class)
+    void successiveCopiesEndInTime() throws InterruptedException, ExecutionException {
+        assertSeedPasses(50_546_594);
+    }
+
+    @Test
+    void replicasWithSlowDisksApplyTheirBacklogInTime() throws InterruptedException, ExecutionException {
+        assertSeedPasses(20_286_381);
+    }
+
+    @Test
+    void everyEditorReachesItsCellAfterPartitionOfGateways() throws InterruptedException, ExecutionException {
+        assertSeedPasses(20_338_910);
+    }
+
+    private static void assertSeedPasses(int seed) throws InterruptedException, ExecutionException {
+        var search = new SeedSearch(System.out);
+        search.runSeeds(seed, 1, 1, 1);
+        assertThat(search.getFailedSeeds()).isEmpty();
     }
 
     @ParameterizedTest

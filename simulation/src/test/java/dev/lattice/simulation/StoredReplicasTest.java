@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.log.storage.CopyCursor;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.cluster.SequencerHost;
+import dev.lattice.simulation.cluster.StoredReplicas;
 import dev.lattice.simulation.workload.Workload;
+import dev.lattice.testkit.SimulatedDisk;
+import dev.lattice.testkit.Simulation;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class StoredReplicasTest {
@@ -28,5 +33,17 @@ class StoredReplicasTest {
         host.getDisk().getStore().write(batch, true);
 
         assertThat(host.getStoredReplicas().isCurrent(history)).isFalse();
+    }
+
+    @Test
+    void documentWithDamageMarkerHasNoEntry() {
+        KeyValueStore store = new SimulatedDisk(new Simulation(1)).getStore();
+        var replicas = new StoredReplicas(store, 1);
+        assertThat(replicas.hasEntry("deal", 0)).isTrue();
+
+        byte[] metadataKey = "s\0\0deal\0m".getBytes(StandardCharsets.US_ASCII);
+        store.write(new WriteBatch().put(metadataKey, "\0damaged".getBytes(StandardCharsets.US_ASCII)), true);
+
+        assertThat(replicas.hasEntry("deal", 0)).isFalse();
     }
 }

@@ -117,7 +117,7 @@ public final class SimulatedCoordinator {
 
             @Override
             public <T> void watchTableWithResets(
-                    MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Runnable onReset) {
+                    MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Consumer<String> onReset) {
                 addWatch(new Watch<>(process, getTable(table), listener, onReset));
             }
 
@@ -196,13 +196,13 @@ public final class SimulatedCoordinator {
         private final Table<T> table;
         private final BiConsumer<String, Versioned<T>> listener;
         private final Map<String, Integer> reportedVersions = new HashMap<>();
-        private final @Nullable Runnable onReset;
+        private final @Nullable Consumer<String> onReset;
 
         Watch(
                 SimulatedProcess process,
                 Table<T> table,
                 BiConsumer<String, Versioned<T>> listener,
-                @Nullable Runnable onReset) {
+                @Nullable Consumer<String> onReset) {
             this.onReset = onReset;
             this.process = process;
             this.table = table;
@@ -217,8 +217,9 @@ public final class SimulatedCoordinator {
 
         void handleRollback() {
             if (onReset != null) {
+                List<String> keys = reportedVersions.keySet().stream().sorted().toList();
                 reportedVersions.clear();
-                process.execute(onReset);
+                process.execute(() -> keys.forEach(onReset));
             }
         }
 

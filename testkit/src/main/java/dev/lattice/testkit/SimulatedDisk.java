@@ -1,6 +1,7 @@
 package dev.lattice.testkit;
 
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.storage.BlobStore;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
@@ -12,6 +13,7 @@ public final class SimulatedDisk {
     private final RandomGenerator random;
     private final SimulatedJournal journal;
     private final SimulatedStore store;
+    private final SimulatedBlobStore blobStore = new SimulatedBlobStore(this::requireFreeSpace);
     private boolean stalled;
     private boolean full;
     private long maxDelayNanos = 500_000;
@@ -31,6 +33,10 @@ public final class SimulatedDisk {
         return store;
     }
 
+    public BlobStore getBlobStore() {
+        return blobStore;
+    }
+
     /** Creates a one-thread executor that waits while the disk is stalled. */
     public BackgroundExecutor createSerialExecutor(SimulatedProcess process) {
         return new SimulatedExecutor(process, true, this::sampleDelayNanos, () -> stalled);
@@ -45,6 +51,7 @@ public final class SimulatedDisk {
     public void copyTo(SimulatedDisk target) {
         journal.copyTo(target.journal);
         store.copyTo(target.store);
+        blobStore.copyTo(target.blobStore);
     }
 
     /** Drops a random suffix of the unsynced writes, as a power loss does. Kill the process first. */

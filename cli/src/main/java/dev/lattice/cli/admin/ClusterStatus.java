@@ -98,7 +98,7 @@ record ClusterStatus(
         cluster.findVanishedGateways()
                 .forEach(gatewayId ->
                         problems.add("Gateway " + gatewayId + " has vanished: it crashed, is paused or is cut off"));
-        describeShards(cluster, shard -> !shard.served(), "unserved").ifPresent(problems::add);
+        describeShards(cluster, cluster::isUnserved, "unserved").ifPresent(problems::add);
         describeShards(cluster, ShardView::isUnderReplicated, "under-replicated")
                 .ifPresent(problems::add);
         return new ClusterStatus(
@@ -116,7 +116,7 @@ record ClusterStatus(
                 cluster.findVanishedGateways(),
                 findClockSkews(cluster),
                 cluster.shards().size(),
-                cluster.findShards(shard -> !shard.served()),
+                cluster.findShards(cluster::isUnserved),
                 cluster.findShards(ShardView::isUnderReplicated),
                 cluster.findShards(ShardView::isMoving),
                 findHotDocuments(cluster));
@@ -136,6 +136,12 @@ record ClusterStatus(
                 .forEach(shard -> shard.record().replicas().stream()
                         .filter(nodeId -> !shard.healthyReplicas().contains(nodeId))
                         .forEach(unavailableNodes::add));
+        // A failover during a move also needs the next replicas.
+        cluster.shards().stream()
+                .filter(shard -> !shard.served() && condition.test(shard))
+                .forEach(shard -> shard.record().nextReplicas().stream()
+                        .filter(nodeId -> !isVerifiedReplica(cluster.nodes().get(nodeId), shard))
+                        .forEach(unavailableNodes::add));
         String cause = unavailableNodes.isEmpty()
                 ? ""
                 : "; replicas on " + String.join(", ", unavailableNodes) + " are unavailable or unverified";
@@ -143,6 +149,14 @@ record ClusterStatus(
                 ? Optional.empty()
                 : Optional.of(
                         "%d shards are %s (%s)%s".formatted(shards.size(), adjective, formatShards(shards), cause));
+    }
+
+    private static boolean isVerifiedReplica(@Nullable NodeView node, ShardView shard) {
+        return node != null
+                && node.isWorking()
+                && node.getLiveStatus()
+                        .filter(status -> !status.unverifiedShards().contains(shard.getShard()))
+                        .isPresent();
     }
 
     private static Sequencer describeSequencer(ClusterView cluster, NodeView node) {

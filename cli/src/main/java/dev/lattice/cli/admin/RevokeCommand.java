@@ -1,10 +1,22 @@
 package dev.lattice.cli.admin;
 
+import dev.lattice.cli.backup.SequencerConnection;
+import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import dev.lattice.runtime.netty.NettyNetwork;
+import dev.lattice.sequencer.admin.AdminRequest;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +41,7 @@ final class RevokeCommand implements Callable<Integer> {
     private String documentId;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (!Limits.isValidName(user, Limits.MAX_USER_LENGTH)) {
             throw new IllegalArgumentException(
                     "USER must be 1 to " + Limits.MAX_USER_LENGTH + " characters without control characters");
@@ -38,12 +50,41 @@ final class RevokeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("DOCUMENT=" + documentId + " is not a valid document ID");
         }
         var revocation = new Revocation(user, documentId, System.currentTimeMillis());
-        try (var admin = new ClusterAdmin(cluster.loadEnsemble())) {
+        Ensemble ensemble = cluster.loadEnsemble();
+        try (var admin = new ClusterAdmin(ensemble)) {
             admin.storeRevocation(revocation);
+            ClusterConfig config = admin.readConfig();
+            if (Feature.LOCAL_METADATA.isEnabledAt(config.featureLevel())) {
+                storeOnSequencer(
+                        revocation,
+                        ensemble,
+                        config,
+                        admin.readTable(MetadataTable.NODES).values());
+            }
         }
         System.out.printf(
                 "Revoked the tokens of user=%s for document=%s that were issued before %s.%n",
                 user, documentId, Instant.ofEpochMilli(revocation.issuedBeforeMillis()));
         return 0;
+    }
+
+    /** Returns once one of {@code nodes} has {@code revocation} on its disk, so that it survives a rollback of the coordinators. */
+    private static void storeOnSequencer(
+            Revocation revocation, Ensemble ensemble, ClusterConfig config, Collection<Versioned<NodeRecord>> nodes)
+            throws InterruptedException {
+        try (var loop = new NettyEventLoop("revocation")) {
+            var network = new NettyNetwork(loop, ensemble.credentials());
+            network.getClusterIdentity().tryBind(config.clusterId());
+            for (Versioned<NodeRecord> node : nodes) {
+                try (var connection = new SequencerConnection(loop, network, node.value())) {
+                    connection.sendRequest(new AdminRequest.StoreRevocation(revocation));
+                    return;
+                } catch (IllegalStateException failure) {
+                    System.err.println(failure.getMessage());
+                }
+            }
+        }
+        throw new AdminException("The coordinators have the revocation, but no sequencer has confirmed its copy."
+                + " Repeat the command once a sequencer is reachable.");
     }
 }

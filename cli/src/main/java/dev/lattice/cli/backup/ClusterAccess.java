@@ -17,12 +17,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a task for each shard of a live cluster: in parallel, throttled, across failovers, and with progress shown. */
 final class ClusterAccess implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+    static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
     private static final double MEBIBYTE = 1 << 20;
 
     /** Blocking work on one shard. */
@@ -106,12 +108,31 @@ final class ClusterAccess implements AutoCloseable {
 
     /** Returns, for each shard, an index that covers every edit that was acknowledged before this call. */
     List<Long> readCommitIndexes(int shardCount) throws InterruptedException {
-        return processShards("Reading positions", shardCount, retryTask(shard -> {
-            try (SequencerConnection owner = connectToOwner(shard)) {
-                return owner.sendRequest(new AdminRequest.ReadCommitIndex(shard))
-                        .readVarint();
+        return processShards("Reading positions", shardCount, retryTask(this::readCommitIndex));
+    }
+
+    /**
+     * Like {@link #readCommitIndexes}, but returns no index for an unserved shard. After the first timeout, each remaining
+     * shard gets one attempt.
+     */
+    List<OptionalLong> readServedCommitIndexes(int shardCount) throws InterruptedException {
+        var hasTimedOut = new AtomicBoolean();
+        return processShards("Reading positions", shardCount, shard -> {
+            try {
+                return OptionalLong.of(
+                        retryTask(this::readCommitIndex, hasTimedOut.get() ? Duration.ZERO : options.retryTimeout)
+                                .processShard(shard));
+            } catch (RetryTimeoutException timeout) {
+                hasTimedOut.set(true);
+                return OptionalLong.empty();
             }
-        }));
+        });
+    }
+
+    private long readCommitIndex(int shard) throws InterruptedException {
+        try (SequencerConnection owner = connectToOwner(shard)) {
+            return owner.sendRequest(new AdminRequest.ReadCommitIndex(shard)).readVarint();
+        }
     }
 
     /** Counts a document in the progress line. */
@@ -132,7 +153,7 @@ final class ClusterAccess implements AutoCloseable {
                 try {
                     return task.processShard(shard);
                 } catch (RetryableException failure) {
-                    waitTime = waitTime.plus(failure.getWaitTime());
+                    waitTime = failure.hasProgressed() ? Duration.ZERO : waitTime.plus(failure.getWaitTime());
                     if (waitTime.compareTo(timeout) >= 0) {
                         throw new RetryTimeoutException(shard, failure);
                     }

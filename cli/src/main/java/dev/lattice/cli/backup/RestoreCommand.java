@@ -3,6 +3,7 @@ package dev.lattice.cli.backup;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.sequencer.store.DocumentValue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ public final class RestoreCommand implements Callable<Integer> {
             });
             reserveCluster(cluster, config, manifest);
             cluster.getAdmin().markShardsRestored();
-            manifest.revocations().forEach(cluster.getAdmin()::storeRevocation);
+            restoreRevocations(cluster, manifest.revocations());
             List<List<String>> skippedIds =
                     cluster.processShards("Restoring", manifest.shards().size(), shard -> {
                         try (var writer = new DocumentRestorer(cluster, config.shardCount())) {
@@ -56,6 +57,17 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.printf("Restored %d documents as of %s.%n", manifest.countDocuments(), manifest.startedAt());
         BackupManifest.requireNoOmission(directory);
         return 0;
+    }
+
+    private static void restoreRevocations(ClusterAccess cluster, List<StoredRevocation> revocations) {
+        long lastProgressNanos = System.nanoTime();
+        for (int index = 0; index < revocations.size(); index++) {
+            if (System.nanoTime() - lastProgressNanos >= ClusterAccess.PROGRESS_INTERVAL.toNanos()) {
+                lastProgressNanos = System.nanoTime();
+                System.err.println("Restoring revocations: " + index + " of " + revocations.size());
+            }
+            cluster.getAdmin().storeRevocation(revocations.get(index));
+        }
     }
 
     private static void requireNoSkippedDocument(List<String> documentIds) {

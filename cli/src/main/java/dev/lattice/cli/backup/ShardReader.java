@@ -63,10 +63,11 @@ final class ShardReader {
         } catch (UnreadableReplicaException failure) {
             String message = String.valueOf(failure.getMessage());
             System.err.println(message);
+            boolean isNewSection = !errorsBySection.containsKey(failure.getDocumentId());
             errorsBySection
                     .computeIfAbsent(failure.getDocumentId(), documentId -> new LinkedHashMap<>())
                     .put(failure.getNodeId(), message);
-            throw new RetryableException(message);
+            throw new RetryableException(message, Duration.ZERO, isNewSection);
         }
     }
 
@@ -106,7 +107,7 @@ final class ShardReader {
         }
         String message = String.join("\n", errorsByNode.values());
         splitSection(startId, errorsByNode);
-        throw new RetryableException(message);
+        throw new RetryableException(message, Duration.ZERO, lostSections.contains(startId));
     }
 
     /** Returns one of {@code nodeIds} that can open a snapshot, or nothing if none could for the retry timeout. */

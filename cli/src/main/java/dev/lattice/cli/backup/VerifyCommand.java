@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import picocli.CommandLine.Command;
@@ -26,15 +27,25 @@ public final class VerifyCommand implements Callable<Integer> {
             if (cluster.isRestoreIncomplete()) {
                 problems.add("The cluster's restore is incomplete, so documents may be missing. Repeat it.");
             }
-            List<Long> commitIndexes = cluster.readCommitIndexes(shardCount);
+            List<OptionalLong> commitIndexes = cluster.readServedCommitIndexes(shardCount);
+            long unservedCount =
+                    commitIndexes.stream().filter(OptionalLong::isEmpty).count();
+            if (unservedCount > 0) {
+                problems.add("%d of %d shards were not verified, because they are unserved. Run 'lattice admin status'."
+                        .formatted(unservedCount, shardCount));
+            }
             try {
                 cluster.processShards("Verifying", shardCount, shard -> {
-                    resultsByShard.put(shard, ShardVerifier.verifyShard(cluster, shard, commitIndexes.get(shard)));
+                    OptionalLong commitIndex = commitIndexes.get(shard);
+                    if (commitIndex.isPresent()) {
+                        resultsByShard.put(shard, ShardVerifier.verifyShard(cluster, shard, commitIndex.getAsLong()));
+                    }
                     return shard;
                 });
             } catch (ClusterAccess.RetryTimeoutException failure) {
                 problems.add("%d of %d shards were not verified. %s"
-                        .formatted(shardCount - resultsByShard.size(), shardCount, failure.getMessage()));
+                        .formatted(
+                                shardCount - unservedCount - resultsByShard.size(), shardCount, failure.getMessage()));
             }
         }
         Collection<ShardVerifier.Result> results = resultsByShard.values();

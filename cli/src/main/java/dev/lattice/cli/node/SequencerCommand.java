@@ -122,6 +122,7 @@ public final class SequencerCommand implements Callable<Integer> {
                         environment,
                         LogSettings.DEFAULT.withFlushInterval(flushInterval.toNanos()),
                         new DocumentApplier()),
+                disk.revocationFiles,
                 SequencerSettings.DEFAULT.withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)));
         network.bind(options.bindHost, port);
         loop.execute(node::start);

@@ -1,20 +1,23 @@
 package dev.lattice.cli.node;
 
+import dev.lattice.log.disk.FileBlobStore;
 import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.log.rocksdb.StoreSalvage;
 import dev.lattice.runtime.disk.FileOperations;
+import dev.lattice.runtime.storage.BlobStore;
 import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.sequencer.store.DocumentApplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The files of a sequencer: its journal, its store and its crash marker. */
+/** The files of a sequencer: its journal, its store, its copy of the revocations and its crash marker. */
 final class SequencerDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerDisk.class);
     private static final String REPLICA_DIRECTORY = "replicas";
@@ -24,11 +27,13 @@ final class SequencerDisk {
 
     final RocksDbStore store;
     final Journal journal;
+    final BlobStore revocationFiles;
     final CrashMarker crashMarker;
 
     private SequencerDisk(Path replicaDirectory) throws IOException {
         store = RocksDbStore.open(replicaDirectory.resolve(STORE_DIRECTORY));
         journal = new SegmentJournal(replicaDirectory.resolve(JOURNAL_DIRECTORY));
+        revocationFiles = new FileBlobStore(replicaDirectory.resolve("revocations"));
         crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(replicaDirectory.toRealPath()));
     }
 
@@ -78,7 +83,8 @@ final class SequencerDisk {
         Path salvageDirectory = replicaDirectory.resolve(SALVAGE_DIRECTORY);
         FileOperations.deleteTree(salvageDirectory);
         try {
-            StoreSalvage.copyReadableValues(replicaDirectory.resolve(STORE_DIRECTORY), salvageDirectory);
+            StoreSalvage.copyReadableValues(
+                    replicaDirectory.resolve(STORE_DIRECTORY), salvageDirectory, new DocumentApplier());
         } catch (StorageException exception) {
             FileOperations.deleteTree(salvageDirectory);
             if (!exception.isCorruption()) {

@@ -7,6 +7,7 @@ import dev.lattice.gateway.netty.GatewayServer;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.LogSettings;
+import dev.lattice.log.disk.FileBlobStore;
 import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
@@ -143,8 +144,11 @@ final class WarmupCluster implements AutoCloseable {
                 defaults.checkpointIntervalNanos() / 6,
                 defaults.retentionNanos(),
                 defaults.batchBytes());
-        SequencerNode node = loop.callAndWait(() ->
-                new SequencerNode(environment, new LogNode(environment, logSettings, new DocumentApplier()), settings));
+        SequencerNode node = loop.callAndWait(() -> new SequencerNode(
+                environment,
+                new LogNode(environment, logSettings, new DocumentApplier()),
+                new FileBlobStore(directory.resolve("revocations")),
+                settings));
         loop.execute(node::start);
         readinessChecks.add(() -> loop.callAndWait(node::isReady));
     }

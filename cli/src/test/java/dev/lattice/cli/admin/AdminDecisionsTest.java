@@ -48,6 +48,20 @@ class AdminDecisionsTest {
     }
 
     @Test
+    void reportsShardAsUnservedIfNoMajorityOfItsDisksWorks() {
+        addShard("a", "b", "c");
+        addShard("a", "b", "d");
+        addShard("a", "b", "e");
+        addLiveNode("a", List.of(0, 1, 2), List.of());
+        addLiveNode("b", List.of(), List.of(), ReplicationStatus.EMPTY, false);
+        addLiveNode("c", List.of(), List.of(), ReplicationStatus.EMPTY, false);
+        addLiveNode("d", List.of(), List.of());
+        addSilentNode("e", Action.ACTIVE);
+
+        assertThat(summarizeCluster().unservedShards()).containsExactly(0, 2);
+    }
+
+    @Test
     void namesNodesThatUnservedShardWaitsFor() {
         addShard("a", "b", "c");
         addLiveNode("a", List.of(), List.of());
@@ -61,6 +75,19 @@ class AdminDecisionsTest {
                 .contains(
                         "Sequencer c is missing",
                         "1 shards are unserved (0); replicas on b, c are unavailable or unverified");
+    }
+
+    @Test
+    void namesUnavailableNextReplicaOfUnservedShard() {
+        addShard("a", "b", "c");
+        shards.put(
+                "0", new Versioned<>(new ShardRecord(0, 8, "a", List.of("a", "b", "c"), List.of("a", "d", "e"), 0), 0));
+        addSilentNode("a", Action.ACTIVE);
+        List.of("b", "c", "e").forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of()));
+        addSilentNode("d", Action.ACTIVE);
+
+        assertThat(summarizeCluster().problems())
+                .contains("1 shards are unserved (0); replicas on a, d are unavailable or unverified");
     }
 
     @Test
@@ -179,12 +206,21 @@ class AdminDecisionsTest {
 
     private void addLiveNode(
             String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards, ReplicationStatus replication) {
+        addLiveNode(nodeId, servingShards, unverifiedShards, replication, true);
+    }
+
+    private void addLiveNode(
+            String nodeId,
+            List<Integer> servingShards,
+            List<Integer> unverifiedShards,
+            ReplicationStatus replication,
+            boolean isDiskHealthy) {
         var status = new NodeStatus(
                 nodeId,
                 1,
                 0,
                 false,
-                true,
+                isDiskHealthy,
                 servingShards,
                 unverifiedShards,
                 Map.of(),

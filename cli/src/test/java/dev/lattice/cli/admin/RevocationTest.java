@@ -47,6 +47,8 @@ class RevocationTest {
             assertThat(second.waitForErrorCode()).isEqualTo("token_revoked");
             assertThat(bystander.prependText("x")).isPositive();
         }
+        List.of("sequencer-1", "sequencer-2", "sequencer-3").forEach(cluster.getCluster()::killNode);
+        cluster.runAdmin("revoke", "fay").assertFailure("no sequencer has confirmed its copy");
         cluster.getCluster().killAllNodes();
         cluster.getCluster().start();
 

@@ -23,9 +23,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backup, restore and verification on real processes, when a replica or the target is not as it should be. */
 class BackupFaultTest {
@@ -79,6 +82,18 @@ class BackupFaultTest {
     }
 
     @Test
+    void verificationCompletesItsReportAlthoughShardsAreUnserved() throws Exception {
+        try (var cluster = new TestCluster(directory.resolve("source"), 1, 2)) {
+            List.of("sequencer-1", "sequencer-2", "sequencer-3").forEach(cluster.getCluster()::stopNode);
+
+            CommandResult result = cluster.runAdmin("verify", "--retry-timeout=2s");
+
+            result.assertFailure("FAILED: 0 documents, 1 problems");
+            assertThat(result.output()).contains("2 of 2 shards were not verified");
+        }
+    }
+
+    @Test
     void backupOmitsOnlyDocumentsThatNoneCanRead() throws Exception {
         List<String> texts =
                 IntStream.range(0, 8).mapToObj(BackupFaultTest::createText).toList();
@@ -111,6 +126,37 @@ class BackupFaultTest {
                         .isTrue();
             }
             target.runAdmin("verify").assertSuccess("6 documents");
+        }
+    }
+
+    /** A repair or a deletion of the adjacent documents leaves such a range. */
+    @ParameterizedTest
+    @CsvSource({"b, 3, after \"a\"", "'', 2, from \"\""})
+    void backupOmitsOnlyLostRangeThatStartsAndEndsAtDocumentPrefixes(
+            String firstLostId, int expectedCount, String expectedStart) throws Exception {
+        Function<String, byte[]> createPrefix = documentId -> new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(0))
+                .writeRaw((documentId + '\0').getBytes(StandardCharsets.UTF_8))
+                .toByteArray();
+        try (var cluster = new TestCluster(directory, 1, 1)) {
+            for (String documentId : List.of("a", "d", "e")) {
+                cluster.createDocument(documentId, "{\"text\":\"a\"}");
+            }
+            cluster.getCluster().stop();
+            for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+                try (var store = RocksDbStore.open(directory.resolve(nodeId + "/replicas/store"))) {
+                    var batch = new WriteBatch();
+                    batch.markLost(createPrefix.apply(firstLostId), createPrefix.apply("d"));
+                    store.write(batch, true);
+                }
+            }
+            cluster.getCluster().start();
+
+            CommandResult result =
+                    cluster.runAdmin("backup", directory.resolve("backup").toString());
+
+            result.assertFailure("can read its document IDs " + expectedStart + " and before \"d\"");
+            assertThat(result.output()).contains("Backed up " + expectedCount + " documents");
         }
     }
 

@@ -25,6 +25,18 @@ class ClusterAccessTest {
     }
 
     @Test
+    void progressRestartsRetryTimeout() {
+        ClusterAccess.ShardTask<Integer> task = shard -> {
+            throw new RetryableException("Bad block", Duration.ofSeconds(15), attemptCount.incrementAndGet() == 3);
+        };
+
+        assertThatThrownBy(() ->
+                        ClusterAccess.retryTask(task, Duration.ofSeconds(40)).processShard(5))
+                .hasMessage("Giving up on shard=5. Bad block");
+        assertThat(attemptCount).hasValue(6);
+    }
+
+    @Test
     void givesUpOnceUnansweredRequestsHaveTakenRetryTimeout() {
         ClusterAccess.ShardTask<Integer> task = shard -> {
             attemptCount.incrementAndGet();

@@ -16,7 +16,7 @@ final class ClusterGauges {
                 metrics,
                 "shards.unserved",
                 "Shards whose documents refuse edits and reads",
-                view -> view.findShards(shard -> !shard.served()).size());
+                view -> view.findShards(view::isUnserved).size());
         registerGauge(
                 metrics,
                 "shards.under.replicated",

@@ -6,7 +6,6 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +84,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     @Override
     public <T> void watchTableWithResets(
-            MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Runnable onReset) {
+            MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Consumer<String> onReset) {
         addWatch(new Watch<>(table, listener, onReset));
     }
 
@@ -222,11 +221,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private final class Watch<T> {
         private final MetadataTable<T> table;
         private final BiConsumer<String, Versioned<T>> listener;
-        private final @Nullable Runnable onReset;
+        private final @Nullable Consumer<String> onReset;
         /** Confined to the event loop. */
-        private final Map<String, Integer> reportedVersions = new HashMap<>();
+        private final ReportedRecords reported = new ReportedRecords();
 
-        Watch(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, @Nullable Runnable onReset) {
+        Watch(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, @Nullable Consumer<String> onReset) {
             this.onReset = onReset;
             this.table = table;
             this.listener = listener;
@@ -234,31 +233,38 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
         /** Watches before it reads, so that no change falls between the two. */
         void registerWith(ZooKeeperSession session) {
-            if (onReset != null) {
-                loop.execute(reportedVersions::clear);
-                loop.execute(onReset);
-            }
             reportRead(
                     session,
-                    session.watchKeys(table.name(), key -> reportRead(session, session.readRecord(table.name(), key)))
-                            .thenCompose(unused -> session.readRecords(table.name())));
+                    session.watchKeys(
+                                    table.name(),
+                                    key -> reportRead(
+                                            session, session.readRecord(table.name(), key), this::reportNewer))
+                            .thenCompose(unused -> session.readRecords(table.name())),
+                    this::reportTable);
         }
 
-        private void reportRead(ZooKeeperSession session, CompletableFuture<Map<String, Versioned<byte[]>>> read) {
+        private void reportRead(
+                ZooKeeperSession session,
+                CompletableFuture<Map<String, Versioned<byte[]>>> read,
+                Consumer<Map<String, Versioned<byte[]>>> reporter) {
             session.addPendingReport(bindCluster(table, read).whenComplete((records, failure) -> {
                 if (failure == null) {
-                    loop.execute(() -> decodeRecords(table, records).forEach(this::reportIfNewer));
+                    loop.execute(() -> reporter.accept(records));
                 } else {
                     executor.execute(() -> connector.replaceSession(session, failure.toString()));
                 }
             }));
         }
 
-        private void reportIfNewer(String key, Versioned<T> record) {
-            if (record.version() > reportedVersions.getOrDefault(key, ABSENT)) {
-                reportedVersions.put(key, record.version());
-                listener.accept(key, record);
+        private void reportTable(Map<String, Versioned<byte[]>> records) {
+            if (onReset != null) {
+                reported.removeChanged(records).forEach(onReset);
             }
+            reportNewer(records);
+        }
+
+        private void reportNewer(Map<String, Versioned<byte[]>> records) {
+            decodeRecords(table, reported.takeNewer(records)).forEach(listener);
         }
     }
 }

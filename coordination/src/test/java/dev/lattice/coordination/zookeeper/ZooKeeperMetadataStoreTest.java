@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
+import dev.lattice.protocol.cluster.RevocationBucket;
 import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.nio.file.Path;
@@ -102,6 +104,36 @@ class ZooKeeperMetadataStoreTest {
             assertThat(store.compareAndSet(SHARDS, "1", ABSENT, createRecord(1)))
                     .isEqualTo(Outcome.UNKNOWN);
             assertThat(store.readTable(SHARDS)).isEmpty();
+        }
+    }
+
+    /** Each report or reset makes a sequencer decode and merge a whole bucket on its event loop. */
+    @Test
+    void newSessionNeitherResetsNorReportsUnchangedRevocations() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum();
+                var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+            BlockingMetadataStore store = ensemble.openStore();
+            var bucket = new RevocationBucket(List.of(new StoredRevocation("ann", "deal", 5, "dan")));
+            List<String> events = new CopyOnWriteArrayList<>();
+            admin.putRecord(MetadataTable.REVOCATIONS, "0", bucket);
+            store.loop()
+                    .execute(() -> store.store()
+                            .watchTableWithResets(
+                                    MetadataTable.REVOCATIONS,
+                                    (key, record) -> events.add("report " + key),
+                                    key -> events.add("reset " + key)));
+            TestEnsemble.waitUntil(() -> events.contains("report 0"), "the existing bucket is reported");
+
+            ensemble.stopMembers(0);
+            ensemble.startMembers(0);
+            TestEnsemble.waitUntil(
+                    () -> store.compareAndSet(MetadataTable.REVOCATIONS, "1", ABSENT, bucket) != Outcome.UNKNOWN,
+                    "the store has a new session");
+            TestEnsemble.waitUntil(() -> events.contains("report 1"), "the new bucket is reported");
+            // Pending reports precede the result of a later read.
+            TestEnsemble.waitUntil(() -> store.readTable(SHARDS).isPresent(), "the store answers");
+
+            assertThat(events).containsExactly("report 0", "report 1");
         }
     }
 

@@ -12,9 +12,10 @@ final class DocumentExport {
     private static final int MAX_EXPORT_LENGTH = 32_000_000;
 
     private static final String TEXT_INDENT = "    ";
+    /** By {@code data-whole-lines}, the editor tells a paste of the whole file from a phrase, which brings no line format. */
     private static final String PAGE_HEAD = """
             <!doctype html>
-            <html>
+            <html data-whole-lines>
             <head>
             <meta charset="utf-8">
             <title>%s</title>

@@ -20,6 +20,8 @@ final class LifecycleRoutes {
     private static final String EXPORT_SECURITY_POLICY = "sandbox; default-src 'none'; style-src 'unsafe-inline'";
 
     private static final int DIGEST_RETRY_MILLIS = 1_000;
+    /** Holds the IDs of all open conflicts of a document. */
+    private static final int MAX_FREEZE_BODY_BYTES = 64 << 10;
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument)
@@ -28,7 +30,7 @@ final class LifecycleRoutes {
                     "POST",
                     "/v1/documents/{id}/freeze",
                     Role.ADMIN,
-                    HistoryRoutes.MAX_BODY_BYTES,
+                    MAX_FREEZE_BODY_BYTES,
                     LifecycleRoutes::freezeDocument),
             new ApiRoute(
                     "GET",
@@ -83,6 +85,7 @@ final class LifecycleRoutes {
     private static DocumentRequest.Freeze parseFreeze(String user, String authorName, ByteChunks body) {
         List<Long> seqs = new ArrayList<>();
         boolean[] ignoresConflicts = {false};
+        List<Long> acceptedConflictIds = new ArrayList<>();
         Json.readObject(body, (name, parser) -> {
             switch (name) {
                 case "seq" -> seqs.add(Json.readPositiveLong(name, parser));
@@ -93,10 +96,16 @@ final class LifecycleRoutes {
                     seqs.add(0L);
                 }
                 case "ignoreConflicts" -> {
-                    if (!parser.currentToken().isBoolean()) {
-                        throw Json.createMalformed("Field ignoreConflicts must be true or false");
+                    if (parser.currentToken().isBoolean()) {
+                        ignoresConflicts[0] = parser.getBooleanValue();
+                    } else if (parser.isExpectedStartArrayToken()) {
+                        while (parser.nextToken() != JsonToken.END_ARRAY) {
+                            String element = "ignoreConflicts[" + acceptedConflictIds.size() + "]";
+                            acceptedConflictIds.add(ApiCall.parseNumber(element, Json.readString(element, parser), 1));
+                        }
+                    } else {
+                        throw Json.createMalformed("Field ignoreConflicts must be a boolean or an array of IDs");
                     }
-                    ignoresConflicts[0] = parser.getBooleanValue();
                 }
                 default -> throw Json.createMalformed("Unknown field " + name);
             }
@@ -104,7 +113,7 @@ final class LifecycleRoutes {
         if (seqs.size() != 1) {
             throw Json.createMalformed("The body needs exactly one of the fields seq and latest");
         }
-        return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0], authorName);
+        return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0], authorName, acceptedConflictIds);
     }
 
     private static CompletableFuture<ApiResponse> describeFreeze(ApiCall call, DocumentResponse.Frozen freeze) {

@@ -1,9 +1,14 @@
 package dev.lattice.gateway.netty;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,8 +30,10 @@ final class ClientTls implements AutoCloseable {
                             files.privateKey().toFile())
                     .protocols("TLSv1.3", "TLSv1.2")
                     .build();
-        } catch (SSLException exception) {
-            throw new IllegalArgumentException("Cannot load the TLS certificate or key: " + files, exception);
+            verifyHandshake(context);
+        } catch (SSLException | DecoderException exception) {
+            throw new IllegalArgumentException(
+                    "The TLS certificate and key are unreadable, do not match, or exceed 32 KiB: " + files, exception);
         }
         int threadCount = THREADS_PER_EVENT_LOOP * eventLoopCount;
         handshakeExecutor = new ThreadPoolExecutor(
@@ -36,6 +43,33 @@ final class ClientTls implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 new DefaultThreadFactory("gateway-tls", true));
+    }
+
+    /** Loading does not compare the key with the certificate. A client does, so one connects in memory. */
+    private static void verifyHandshake(SslContext serverContext) throws SSLException {
+        SslContext clientContext = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK) // BoringSSL's client offers neither P-521 nor Ed25519.
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .endpointIdentificationAlgorithm(null)
+                .build();
+        var server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+        var client = new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT));
+        try {
+            while (!client.outboundMessages().isEmpty()
+                    || !server.outboundMessages().isEmpty()) {
+                forwardMessages(client, server);
+                forwardMessages(server, client);
+            }
+        } finally {
+            client.finishAndReleaseAll();
+            server.finishAndReleaseAll();
+        }
+    }
+
+    private static void forwardMessages(EmbeddedChannel source, EmbeddedChannel target) {
+        while (!source.outboundMessages().isEmpty()) {
+            target.writeInbound(source.<Object>readOutbound());
+        }
     }
 
     SslHandler createHandler(Channel channel) {

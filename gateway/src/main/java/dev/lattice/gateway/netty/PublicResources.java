@@ -10,10 +10,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What needs no token: health checks, metrics and the editor's files. Thread-safe. */
 final class PublicResources {
+    /** Some mail programs percent-encode the {@code #} of an editor link, which makes its fragment a part of the path. */
+    private static final Pattern EDITOR_LINK_PATH = Pattern.compile("/(?:editor/?)?(?:#(.*))?", Pattern.DOTALL);
+
     private final String encodedGatewayId;
     private final BooleanSupplier readiness;
     private final @Nullable Supplier<String> metricsSupplier;
@@ -54,11 +59,12 @@ final class PublicResources {
                     "text/plain; version=0.0.4; charset=utf-8",
                     metricsSupplier.get().getBytes(StandardCharsets.UTF_8));
         }
-        return path.startsWith("/#") ? redirectToFragment(path.substring(2)) : editorFiles.loadFile(path);
+        Matcher link = EDITOR_LINK_PATH.matcher(path);
+        return !path.equals("/") && link.matches() ? redirectToEditor(link.group(1)) : editorFiles.loadFile(path);
     }
 
-    /** Some mail programs percent-encode the {@code #} of an editor link. */
-    private static ApiResponse redirectToFragment(String fragment) {
+    /** If {@code fragment} is null, the browser keeps that of its link. */
+    private static ApiResponse redirectToEditor(@Nullable String fragment) {
         try {
             return ApiResponse.createText(302, "")
                     .withHeader("Location", new URI(null, null, "/", fragment).toASCIIString());

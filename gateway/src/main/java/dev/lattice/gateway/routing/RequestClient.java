@@ -44,6 +44,10 @@ public final class RequestClient {
         final Consumer<DocumentResponse> callback;
         final BooleanSupplier isNeeded;
         final List<byte[]> receivedParts = new ArrayList<>(0);
+
+        /** The sequencers that could not save their copy of a revocation. */
+        final List<SequencerLink> failedLinks = new ArrayList<>(0);
+
         long receivedBytes;
         long startNanos;
         int shard;
@@ -171,7 +175,7 @@ public final class RequestClient {
         call.discardParts();
     }
 
-    private void handleResponse(Call call, DocumentResponse response) {
+    private void handleResponse(Call call, DocumentResponse response, SequencerLink source) {
         sentCalls.remove(call.requestId);
         call.link = null;
         call.discardParts();
@@ -179,6 +183,17 @@ public final class RequestClient {
             complete(call, response);
         } else if (failure.code() == ErrorCode.UNAVAILABLE) {
             call.outcomeUnknown = true;
+        } else if (failure.code() == ErrorCode.INTERNAL_ERROR && call.request instanceof DocumentRequest.Revoke) {
+            // Any sequencer can confirm a revocation, and one with a full disk may keep its shards.
+            call.outcomeUnknown = true;
+            call.failedLinks.add(source);
+            router.findShardOfOtherOwner(call.failedLinks)
+                    .ifPresentOrElse(
+                            shard -> {
+                                call.shard = shard;
+                                transmitIfPossible(call);
+                            },
+                            () -> complete(call, response));
         } else if (call.outcomeUnknown
                 && (failure.code() == ErrorCode.DOCUMENT_EXISTS
                         || failure.code() == ErrorCode.CLIENT_CLOSED
@@ -261,7 +276,7 @@ public final class RequestClient {
                 complete(call, refusal.toFailure());
                 return;
             }
-            handleResponse(call, answer);
+            handleResponse(call, answer, owner);
         }
 
         @Override

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,6 +119,13 @@ public final class ShardRouter {
     @Nullable
     SequencerLink getServingLink(int shard) {
         return routes == null ? null : routes.getServingLink(shard);
+    }
+
+    /** Returns a shard whose owner is reachable and not among {@code excludedLinks}. */
+    OptionalInt findShardOfOtherOwner(List<SequencerLink> excludedLinks) {
+        return IntStream.range(0, routes == null ? 0 : routes.getShardCount())
+                .filter(shard -> getServingLink(shard) != null && !excludedLinks.contains(getServingLink(shard)))
+                .findFirst();
     }
 
     /**

@@ -179,9 +179,10 @@ final class EditForwarder {
         }
         if (!session.isEnabled(Feature.PROVISIONAL_ORIGINALS)
                 && session.isEnabled(Feature.CONFLICT_CHECKS)
-                && context.clusterLevel().isEnabled(Feature.PROVISIONAL_ORIGINALS)
                 && (announcer.expectsOriginal(submit, context.loop().getNanoTime())
-                        || Announcement.mayContainUndo(edit.delta(), edit.continuation()))) {
+                        || (!session.sendsAnnouncements()
+                                && Announcement.mayContainUndo(edit.delta(), edit.continuation())))
+                && !Announcement.isPrefixOf(originals)) {
             originals = Announcement.addTo(originals);
         }
         return subscription.submitEdit(session.getConnectionId(), user, clientId, edit, originals, authorName);

@@ -2,6 +2,7 @@ package dev.lattice.log.rocksdb;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.DamageLocator;
+import dev.lattice.log.storage.PartitionReader;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
@@ -26,25 +27,27 @@ public final class StoreSalvage {
 
     private final KeyValueReader source;
     private final KeyValueStore target;
+    private final EntryApplier applier;
     private final List<Range> lostRanges = new ArrayList<>();
     private WriteBatch batch = new WriteBatch();
     private long batchBytes;
     private byte[] nextKey = {};
 
-    private StoreSalvage(KeyValueReader source, KeyValueStore target) {
+    private StoreSalvage(KeyValueReader source, KeyValueStore target, EntryApplier applier) {
         this.source = source;
         this.target = target;
+        this.applier = applier;
     }
 
     /** Leaves {@code sourceDirectory} unchanged. Reports corruption if the store there cannot be opened at all. */
-    public static void copyReadableValues(Path sourceDirectory, Path targetDirectory) {
+    public static void copyReadableValues(Path sourceDirectory, Path targetDirectory, EntryApplier applier) {
         try (var target = RocksDbStore.openCompact(targetDirectory);
                 var source = RocksDbStore.openDamaged(sourceDirectory)) {
-            new StoreSalvage(source, target).copyStore();
+            new StoreSalvage(source, target, applier).copyStore(new TombstoneFinder(sourceDirectory, source, applier));
         }
     }
 
-    private void copyStore() {
+    private void copyStore(TombstoneFinder tombstoneFinder) {
         // In key order, the table files do not overlap, so no compaction needs space to rewrite them.
         Map<Integer, List<byte[]>> pointKeysByTag =
                 StoreFormat.listPositionAndCursorKeys().stream().collect(Collectors.groupingBy(key -> (int) key[0]));
@@ -52,9 +55,12 @@ public final class StoreSalvage {
             // A point read skips the files whose Bloom filters lack the key, so it fails less often than a scan.
             pointKeysByTag.getOrDefault(tag, List.of()).forEach(this::copyKey);
             if (tag == EntryApplier.STATE_KEY_TAG) {
-                lostRanges.addAll(copyKeys(tag));
+                lostRanges.addAll(tombstoneFinder.recoverTombstones(copyKeys(tag), batch));
             } else if (StoreFormat.OPTIONAL_KEY_TAGS.contains(tag)) {
                 copyKeys(tag);
+            } else if (tag == StoreFormat.CHANGE_INDEX_TAG && !copyKeys(tag).isEmpty()) {
+                // A partition without a key would count as unchanged.
+                batch.deleteRange(new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)});
             }
         }
         lostRanges.sort(Comparator.comparing(Range::startKey, Arrays::compareUnsigned));
@@ -75,7 +81,13 @@ public final class StoreSalvage {
         nextKey = new byte[] {(byte) tag};
         while (Arrays.compareUnsigned(nextKey, endKey) < 0) {
             if (!DamageLocator.tryRead(() -> source.scanRange(nextKey, endKey, this::addValue))) {
+                if (tag == EntryApplier.STATE_KEY_TAG) {
+                    finishPartition(endKey);
+                }
                 byte[] readableKey = new DamageLocator(source, value -> {}).findReadableKey(nextKey, endKey);
+                if (tag == EntryApplier.STATE_KEY_TAG) {
+                    readableKey = lowerToPartitionStart(readableKey, endKey);
+                }
                 unreadableRanges.add(new Range(nextKey, readableKey));
                 nextKey = readableKey;
             } else if (batchBytes < BATCH_BYTES) {
@@ -86,6 +98,28 @@ public final class StoreSalvage {
             batchBytes = 0;
         }
         return unreadableRanges;
+    }
+
+    /** Copies the rest of the partition at {@link #nextKey}, if a scan that ends with it avoids the bad block. */
+    private void finishPartition(byte[] endKey) {
+        byte[] partitionEndKey = PartitionReader.getPartitionEnd(applier, nextKey);
+        if (Arrays.compareUnsigned(nextKey, partitionEndKey) < 0
+                && Arrays.compareUnsigned(partitionEndKey, endKey) < 0
+                && DamageLocator.tryRead(() -> source.scanRange(nextKey, partitionEndKey, value -> {
+                    addValue(value);
+                    return true;
+                }))) {
+            nextKey = partitionEndKey;
+        }
+    }
+
+    /** The end of the damage is located approximately, and can lie just inside a partition that is readable from its start. */
+    private byte[] lowerToPartitionStart(byte[] readableKey, byte[] endKey) {
+        byte[] startKey = PartitionReader.getPartitionStart(applier, readableKey);
+        return Arrays.compareUnsigned(nextKey, startKey) < 0
+                        && DamageLocator.tryRead(() -> source.scanRange(startKey, endKey, value -> false))
+                ? startKey
+                : readableKey;
     }
 
     /** Returns whether the batch has room for another value. */

@@ -6,12 +6,16 @@ import dev.lattice.log.NodeContext;
 import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Moves committed entries from memory into the store, a shard at a time, after a random delay or at a size limit. */
 final class BackgroundApplier {
+    /** The ratio of the default {@code maxShardBacklogBytes} to the default {@code batchBytes}. */
+    private static final int BATCHES_PER_BACKLOG = 16;
+
     private final NodeContext context;
     private final EntryApplier entryApplier;
     private final GroupCommit groupCommit;
@@ -21,6 +25,7 @@ final class BackgroundApplier {
     private final BitSet waitingShards = new BitSet();
     private final BitSet applyingShards = new BitSet();
     private final long[] dueNanos;
+    private final long[] holdEndNanos;
 
     BackgroundApplier(
             NodeContext context,
@@ -37,6 +42,8 @@ final class BackgroundApplier {
         this.retention = retention;
         this.onApplied = onApplied;
         this.dueNanos = new long[shardCount];
+        this.holdEndNanos = new long[shardCount];
+        Arrays.fill(holdEndNanos, Long.MIN_VALUE);
     }
 
     void scheduleApply(Replica replica) {
@@ -44,7 +51,10 @@ final class BackgroundApplier {
         if (applyingShards.get(shard)) {
             return;
         }
-        if (replica.getTail().getSizeBytes() >= context.settings().batchBytes()) {
+        long maxTailBytes = context.clock().getNanos() < holdEndNanos[shard]
+                ? context.settings().maxShardBacklogBytes() / 2
+                : context.settings().batchBytes();
+        if (replica.getTail().getSizeBytes() >= maxTailBytes) {
             startApply(replica);
         } else if (!waitingShards.get(shard)) {
             long intervalNanos = context.settings().applyIntervalNanos();
@@ -54,10 +64,18 @@ final class BackgroundApplier {
         }
     }
 
-    /** Starts the applies that are due, or all that wait if {@code urgent}. */
+    /** Raises the size limit of {@code shard} for a lease timeout, so that its entries stay in memory. */
+    void holdTail(int shard) {
+        holdEndNanos[shard] = context.clock().getNanos() + context.settings().leaseTimeoutNanos();
+    }
+
+    /** Starts the applies that are due, or all that wait if {@code urgent}, which also ends their holds. */
     void startDueApplies(List<Replica> replicas, boolean urgent) {
         long nowNanos = context.clock().getNanos();
         for (int shard = waitingShards.nextSetBit(0); shard >= 0; shard = waitingShards.nextSetBit(shard + 1)) {
+            if (urgent) {
+                holdEndNanos[shard] = Long.MIN_VALUE;
+            }
             if (urgent || dueNanos[shard] <= nowNanos) {
                 startApply(replicas.get(shard));
             }
@@ -72,13 +90,16 @@ final class BackgroundApplier {
         }
         applyingShards.set(shard);
         LogTail tail = replica.getTail();
-        EntryBatch entries = tail.readBatch(
-                tail.getBase().index(),
-                replica.getCommitIndex(),
-                context.settings().batchBytes());
+        EntryBatch entries = tail.readBatch(tail.getBase().index(), replica.getCommitIndex(), computeBatchBytes(tail));
         long resetCount = replica.getResetCount();
         // The store must not get ahead of the journal, or recovery would find a tail that does not connect to it.
         groupCommit.runAfterSync(() -> submitEntries(replica, resetCount, entries));
+    }
+
+    /** Each batch waits for the disk, so a backlog of many times {@code batchBytes} is applied in larger batches. */
+    private long computeBatchBytes(LogTail tail) {
+        long backlogBytes = Math.min(tail.getSizeBytes(), context.settings().maxShardBacklogBytes());
+        return Math.max(context.settings().batchBytes(), backlogBytes / BATCHES_PER_BACKLOG);
     }
 
     private void submitEntries(Replica replica, long resetCount, EntryBatch entries) {
@@ -89,9 +110,10 @@ final class BackgroundApplier {
         int shard = replica.getShard();
         boolean isDamageTolerated = replica.isDamageTolerated()
                 && context.environment().getClusterLevel().isEnabled(Feature.IN_PLACE_REPAIRS);
+        boolean indexesChanges = context.environment().getClusterLevel().isEnabled(Feature.CHANGE_INDEX);
         LogPrefix prefix = replica.getTail().getPrefix(entries.getLastIndex());
         storeWriter.submitTask(
-                store -> writeEntries(store, shard, entries, prefix, isDamageTolerated),
+                store -> writeEntries(store, shard, entries, prefix, isDamageTolerated, indexesChanges),
                 retainedBytes -> {
                     retention.addBatch(shard, entries.getLastIndex(), retainedBytes);
                     if (replica.getResetCount() == resetCount) {
@@ -117,7 +139,12 @@ final class BackgroundApplier {
 
     /** Runs on the apply thread, and returns the bytes retained for catch-up. */
     private int writeEntries(
-            KeyValueStore store, int shard, EntryBatch entries, LogPrefix prefix, boolean isDamageTolerated) {
+            KeyValueStore store,
+            int shard,
+            EntryBatch entries,
+            LogPrefix prefix,
+            boolean isDamageTolerated,
+            boolean indexesChanges) {
         var batch = new WriteBatch();
         int retainedBytes = StoreFormat.putRetainedEntries(batch, shard, entries);
         LogPosition storedPosition = StoreFormat.readAppliedPosition(store, shard);
@@ -136,6 +163,9 @@ final class BackgroundApplier {
                     entryApplier.applyEntries(shard, userEntries, store, batch);
                 }
                 StorePurger.recordDeletedRanges(batch, shard, entries.getLastIndex());
+            }
+            if (indexesChanges) {
+                new ChangeIndex(shard, entryApplier).putEntries(store, entries, batch);
             }
             StoreFormat.putAppliedPrefix(batch, shard, prefix);
             store.write(batch, false);

@@ -75,6 +75,11 @@ public final class NodeStorage {
         return storeWriter;
     }
 
+    /** Delays the applies of a busy {@code shard}, so that a peer whose catch-up has ended still connects to its tail. */
+    public void holdTail(int shard) {
+        applier.holdTail(shard);
+    }
+
     public long getUnappliedBytes() {
         return unappliedBytes;
     }

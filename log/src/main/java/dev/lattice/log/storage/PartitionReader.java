@@ -26,8 +26,12 @@ public record PartitionReader(KeyValueReader source, EntryApplier applier) {
     public Optional<KeyRange> scanUntilDamage(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
         return scanUntilGap(startKey, endKey, visitor).map(gap -> {
             byte[] readableKey = gap.endKey();
-            if (!Arrays.equals(readableKey, getPartitionStart(applier, readableKey))) {
-                readableKey = getPartitionEnd(applier, readableKey);
+            byte[] partitionStartKey = getPartitionStart(applier, readableKey);
+            if (!Arrays.equals(readableKey, partitionStartKey)) {
+                // A gap that ends at a partition, such as a deleted one, is located only approximately.
+                boolean endsAtPartition = Arrays.compareUnsigned(gap.startKey(), partitionStartKey) < 0
+                        && new DamageLocator(source, applier::checkValue).isReadable(partitionStartKey, endKey);
+                readableKey = endsAtPartition ? partitionStartKey : getPartitionEnd(applier, readableKey);
             }
             return new KeyRange(getPartitionStart(applier, gap.startKey()), selectMinKey(readableKey, endKey));
         });

@@ -13,6 +13,7 @@ import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public final class StoreFormat {
     private static final int BATCH_TAG = 'e';
     private static final int CURSOR_TAG = 'c';
     private static final int PURGE_TAG = 'x';
+
+    /** The first byte of the keys of a {@link ChangeIndex}, which is valid only if it is complete. */
+    public static final int CHANGE_INDEX_TAG = 'i';
 
     /** The first bytes of the keys whose loss damages no replica: retained entries and pending purges. */
     public static final List<Integer> OPTIONAL_KEY_TAGS = List.of(BATCH_TAG, PURGE_TAG);
@@ -130,6 +134,7 @@ public final class StoreFormat {
             batch.deleteRange(range.startKey(), range.endKey());
             putPendingPurge(batch, new PendingPurge(shard, 0, range.startKey(), range.endKey()));
         }
+        batch.deleteRange(createKey(CHANGE_INDEX_TAG, shard), createKey(CHANGE_INDEX_TAG, shard + 1));
         batch.delete(createKey(POSITION_TAG, shard));
         deleteCopyCursor(batch, shard);
     }
@@ -146,6 +151,14 @@ public final class StoreFormat {
                 stored -> visitor.test(decodeValue(stored.value(), PendingPurge::readFrom)));
     }
 
+    /** Visits the first key of each range of {@code shard} that is deleted, but not yet compacted. */
+    public static void visitPurgeStartKeys(KeyValueReader store, int shard, Consumer<byte[]> visitor) {
+        store.scanRange(createKey(PURGE_TAG, shard), createKey(PURGE_TAG, shard + 1), stored -> {
+            visitor.accept(decodeValue(stored.value(), PendingPurge::readFrom).startKey());
+            return true;
+        });
+    }
+
     static byte[] createPurgeKey(PendingPurge purge) {
         return new ByteWriter()
                 .writeRaw(createKey(PURGE_TAG, purge.shard()))
@@ -154,17 +167,17 @@ public final class StoreFormat {
                 .toByteArray();
     }
 
-    private static byte[] createKey(int tag, int shard) {
+    static byte[] createKey(int tag, int shard) {
         return new byte[] {(byte) tag, (byte) (shard >>> 8), (byte) shard};
     }
 
-    private static byte[] encodeValue(Encodable value) {
+    static byte[] encodeValue(Encodable value) {
         var writer = ByteWriter.createGathering(64).writeByte(VERSION);
         value.writeTo(writer);
         return writer.toByteArray();
     }
 
-    private static <T> T decodeValue(byte[] value, Function<ByteReader, T> readValue) {
+    static <T> T decodeValue(byte[] value, Function<ByteReader, T> readValue) {
         try {
             var reader = new ByteReader(value);
             int version = reader.readByte();

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Removes deleted key ranges from the disk. A {@link PendingPurge} is stored atomically with each deletion, so it survives
  * a restart. It runs once the entries that wrote the range are no longer retained, and compacts both.
  */
-final class StorePurger {
+public final class StorePurger {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorePurger.class);
     private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -35,7 +35,7 @@ final class StorePurger {
     }
 
     /** Adds a pending purge for each range that {@code batch} deletes. */
-    static void recordDeletedRanges(WriteBatch batch, int shard, long lastIndex) {
+    public static void recordDeletedRanges(WriteBatch batch, int shard, long lastIndex) {
         List<WriteBatch.Mutation> mutations = batch.getMutations();
         int mutationCount = mutations.size();
         for (int index = 0; index < mutationCount; index++) {

@@ -14,14 +14,24 @@ final class EntryFetch extends Transfer {
 
     private final NodeStorage storage;
     private final TransferClient client;
+    private final int maxBatchCount;
     private final String sourceId;
     private final LogPosition target;
     private int unsyncedPageCount;
     private long fetchedIndex;
+    private int batchCount = 1;
+    private long sourceCommitIndex = Long.MAX_VALUE;
+
+    /**
+     * The lowest commit index that the source has reported. A catch-up that ended at the applied index of a source with
+     * an apply backlog would be behind that index again at the next probe.
+     */
+    private long minCommitIndex = Long.MAX_VALUE;
 
     EntryFetch(
             NodeStorage storage,
             TransferClient client,
+            int maxBatchCount,
             Replica replica,
             String sourceId,
             LogPosition target,
@@ -29,6 +39,7 @@ final class EntryFetch extends Transfer {
         super(replica, onFinished);
         this.storage = storage;
         this.client = client;
+        this.maxBatchCount = maxBatchCount;
         this.sourceId = sourceId;
         this.target = target;
     }
@@ -44,7 +55,8 @@ final class EntryFetch extends Transfer {
                 replica.getShard(),
                 afterIndex,
                 replica.getTail().getPrefix(replica.getTail().getLastIndex()),
-                target);
+                target,
+                batchCount);
         client.sendRequest(sourceId, request, guardHandler(this::handleResponse));
     }
 
@@ -63,12 +75,23 @@ final class EntryFetch extends Transfer {
         }
     }
 
+    /** Doubles the page size if the source has committed over half a page since the previous one. */
+    private void adjustPageSize(TransferResponse.Entries page) {
+        if (page.commitIndex() - sourceCommitIndex > page.batch().entries().size() / 2) {
+            batchCount = Math.min(2 * batchCount, maxBatchCount);
+        }
+        sourceCommitIndex = page.commitIndex();
+    }
+
     private void continueAfter(TransferResponse.Entries page) {
         fetchedIndex = page.batch().getLastIndex();
         replica.advanceCommitIndex(Math.min(page.commitIndex(), fetchedIndex));
-        if (fetchedIndex >= Math.max(target.index(), page.appliedIndex())) {
+        minCommitIndex = Math.min(minCommitIndex, page.commitIndex());
+        long requiredIndex = target.equals(LogPosition.START) ? minCommitIndex : target.index();
+        if (fetchedIndex >= Math.max(requiredIndex, page.appliedIndex())) {
             finish(TransferOutcome.COMPLETED);
         } else {
+            adjustPageSize(page);
             // The next request overlaps this page's sync, or a catch-up could hardly gain on a busy owner.
             if (++unsyncedPageCount < MAX_UNSYNCED_PAGES) {
                 requestPage();

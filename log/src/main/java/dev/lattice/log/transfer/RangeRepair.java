@@ -3,6 +3,8 @@ package dev.lattice.log.transfer;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.ChangeIndex;
+import dev.lattice.log.storage.DamageLocator;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
@@ -14,12 +16,15 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces the partitions in a key range with those that one peer can read, each in one atomic write. The peer's snapshot
  * must be at a position that this replica has applied, and the retained entries after it are applied to each partition again.
+ * If they are no longer retained, only the partitions that the {@link ChangeIndex} shows as unchanged are taken.
  */
 final class RangeRepair {
     /** A partition is buffered until it is complete. */
@@ -98,10 +104,7 @@ final class RangeRepair {
         }
         if (!(response instanceof TransferResponse.RangePage page)
                 || (snapshotId != 0 && snapshotId != page.chunk().snapshotId())
-                || bufferedValues.values().stream()
-                                .mapToLong(value -> value.length)
-                                .sum()
-                        > MAX_BUFFERED_BYTES) {
+                || countBufferedBytes() > MAX_BUFFERED_BYTES) {
             onFinished.accept(false);
             return;
         }
@@ -138,19 +141,28 @@ final class RangeRepair {
 
     /** Writes the partitions that {@code page} completes. Runs on the apply thread. */
     private boolean writePartitions(KeyValueStore store, TransferResponse.RangePage page) {
-        if (!collectLaterEntries(store)) {
-            return false;
-        }
         byte[] completeEndKey = PartitionReader.getPartitionStart(applier, page.readEndKey());
-        var batch = new WriteBatch();
-        byte[] startKey = bufferStartKey;
+        var skippedPrefixes = new TreeSet<byte[]>(Arrays::compareUnsigned);
+        if (!collectLaterEntries(store)) {
+            Optional<List<byte[]>> outdatedPrefixes = new ChangeIndex(replica.getShard(), applier)
+                    .listChangedPartitions(store, checkedPosition, new KeyRange(bufferStartKey, completeEndKey));
+            if (outdatedPrefixes.isEmpty()) {
+                return false;
+            }
+            skippedPrefixes.addAll(bufferLocalPartitions(store, outdatedPrefixes.get()));
+        }
         var replay = new WriteBatch();
         for (var partition : laterEntries.subMap(bufferStartKey, completeEndKey).entrySet()) {
             if (!tryReplayEntries(partition.getKey(), partition.getValue(), replay)) {
-                hasSkippedPartition = true;
-                replaceRange(batch, startKey, partition.getKey());
-                startKey = PartitionReader.getPartitionEnd(applier, partition.getKey());
+                skippedPrefixes.add(partition.getKey());
             }
+        }
+        var batch = new WriteBatch();
+        byte[] startKey = bufferStartKey;
+        for (byte[] prefix : skippedPrefixes) {
+            hasSkippedPartition = true;
+            replaceRange(batch, startKey, prefix);
+            startKey = PartitionReader.getPartitionEnd(applier, prefix);
         }
         replaceRange(batch, startKey, completeEndKey);
         batch.getMutations().addAll(replay.getMutations());
@@ -159,6 +171,34 @@ final class RangeRepair {
         bufferedValues.headMap(bufferStartKey).clear();
         laterEntries.headMap(bufferStartKey).clear();
         return true;
+    }
+
+    /**
+     * Replaces the source's outdated values of {@code prefixes} by the local ones, because a bad block is only hidden by a
+     * deletion that also covers the key before it. Returns the prefixes for which that failed.
+     */
+    private List<byte[]> bufferLocalPartitions(KeyValueStore store, List<byte[]> prefixes) {
+        var failedPrefixes = new ArrayList<byte[]>();
+        long[] remainingBytes = {MAX_BUFFERED_BYTES - countBufferedBytes()};
+        for (byte[] prefix : prefixes) {
+            byte[] partitionEndKey = PartitionReader.getPartitionEnd(applier, prefix);
+            laterEntries.remove(prefix);
+            bufferedValues.subMap(prefix, partitionEndKey).clear();
+            boolean isReadable = DamageLocator.tryRead(() -> store.scanRange(prefix, partitionEndKey, value -> {
+                applier.checkValue(value);
+                bufferedValues.put(value.key(), value.value());
+                remainingBytes[0] -= value.value().length;
+                return remainingBytes[0] > 0;
+            }));
+            if (!isReadable || remainingBytes[0] <= 0) {
+                failedPrefixes.add(prefix);
+            }
+        }
+        return failedPrefixes;
+    }
+
+    private long countBufferedBytes() {
+        return bufferedValues.values().stream().mapToLong(value -> value.length).sum();
     }
 
     /** Adds the effects of {@code entries} on one buffered partition. Returns false if they depend on another partition. */
@@ -200,8 +240,7 @@ final class RangeRepair {
         int shard = replica.getShard();
         LogPosition appliedPosition = StoreFormat.readAppliedPosition(store, shard);
         while (checkedPosition.index() < appliedPosition.index()) {
-            EntryBatch entries = StoreFormat.readRetainedEntries(
-                    store, shard, checkedPosition.index(), context.settings().batchBytes());
+            EntryBatch entries = readNextEntries(store);
             if (entries == null || !entries.previous().equals(checkedPosition)) {
                 return false;
             }
@@ -218,6 +257,22 @@ final class RangeRepair {
             checkedPosition = entries.getLastPosition();
         }
         return checkedPosition.equals(appliedPosition);
+    }
+
+    /** Returns the entries after {@link #checkedPosition}, or null if they have expired or are unreadable. */
+    private @Nullable EntryBatch readNextEntries(KeyValueStore store) {
+        try {
+            return StoreFormat.readRetainedEntries(
+                    store,
+                    replica.getShard(),
+                    checkedPosition.index(),
+                    context.settings().batchBytes());
+        } catch (StorageException exception) {
+            if (!exception.isCorruption()) {
+                throw exception;
+            }
+            return null;
+        }
     }
 
     private record MapReader(NavigableMap<byte[], byte[]> values) implements KeyValueReader {

@@ -22,8 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repairs in place the damaged replicas that get no copy, because their peers are damaged too. Such a replica returns to
- * service, and repeats a pass until it is whole: locate the unreadable ranges, then request each from every peer. A node
- * runs one pass at a time. See journal/bugs/all-replicas-corrupt.md.
+ * service, and repeats a pass until it is whole: locate the unreadable ranges, then request each from every member.
+ * Later passes also ask the other nodes, which keep a replaced replica while a successor is damaged. A node runs one pass
+ * at a time. See journal/bugs/all-replicas-corrupt.md.
  */
 public final class ReplicaRepairs {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRepairs.class);
@@ -33,6 +34,9 @@ public final class ReplicaRepairs {
 
     /** Damage that outlasts this many passes in which every peer could read it is left to a copy of the shard. */
     private static final int MAX_READABLE_PASSES = 2;
+
+    /** Most nodes that are no members have no replica, so their answers say nothing about a pass. */
+    private record Source(String nodeId, boolean isMember) {}
 
     private final NodeContext context;
     private final NodeStorage storage;
@@ -150,13 +154,13 @@ public final class ReplicaRepairs {
                                         shard,
                                         ranges.size());
                                 resumeReplica(replica);
-                                List<String> sourceIds = listMembers.apply(shard).stream()
+                                List<String> memberIds = listMembers.apply(shard).stream()
                                         .filter(nodeId -> !context.isLocalNode(nodeId))
                                         .toList();
                                 // With fewer than two peers, the shard has no quorum without this replica.
-                                readablePassCounts[shard] += sourceIds.size() > 1 ? 1 : 0;
-                                isPassComplete = sourceIds.size() > 1;
-                                repairRanges(replica, ranges, sourceIds, 0, isActive);
+                                readablePassCounts[shard] += memberIds.size() > 1 ? 1 : 0;
+                                isPassComplete = memberIds.size() > 1;
+                                repairRanges(replica, ranges, listSources(shard, memberIds), 0, isActive);
                             }
                         },
                         failure -> {
@@ -166,6 +170,17 @@ public final class ReplicaRepairs {
                                     StorageFailures.requireStorageFailure(failure));
                             finishPass(shard);
                         });
+    }
+
+    private List<Source> listSources(int shard, List<String> memberIds) {
+        var sources = new ArrayList<Source>();
+        memberIds.forEach(nodeId -> sources.add(new Source(nodeId, true)));
+        if (passCounts[shard] > 0) {
+            transfers.listReachableNodes().stream()
+                    .filter(nodeId -> !memberIds.contains(nodeId))
+                    .forEach(nodeId -> sources.add(new Source(nodeId, false)));
+        }
+        return sources;
     }
 
     private void resumeReplica(Replica replica) {
@@ -178,8 +193,8 @@ public final class ReplicaRepairs {
 
     /** Runs one {@link RangeRepair} for each pair of a range and a source, from {@code pairIndex} on. */
     private void repairRanges(
-            Replica replica, List<KeyRange> ranges, List<String> sourceIds, int pairIndex, BooleanSupplier isActive) {
-        if (pairIndex == ranges.size() * sourceIds.size() || !isActive.getAsBoolean()) {
+            Replica replica, List<KeyRange> ranges, List<Source> sources, int pairIndex, BooleanSupplier isActive) {
+        if (pairIndex == ranges.size() * sources.size() || !isActive.getAsBoolean()) {
             boolean isUnrepairable = isPassComplete && isActive.getAsBoolean();
             if (!isUnrepairable && unrepairableShards.get(replica.getShard())) {
                 // A peer may only be restarting, and this node is not ready until the next complete pass.
@@ -189,18 +204,23 @@ public final class ReplicaRepairs {
             finishPass(replica.getShard());
             return;
         }
+        Source source = sources.get(pairIndex / ranges.size());
         new RangeRepair(
                         context,
                         storage,
                         transfers,
                         replica,
-                        sourceIds.get(pairIndex / ranges.size()),
+                        source.nodeId(),
                         ranges.get(pairIndex % ranges.size()),
                         isActive,
-                        () -> readablePassCounts[replica.getShard()] = 0,
+                        () -> {
+                            if (source.isMember()) {
+                                readablePassCounts[replica.getShard()] = 0;
+                            }
+                        },
                         isComplete -> {
-                            isPassComplete &= isComplete;
-                            repairRanges(replica, ranges, sourceIds, pairIndex + 1, isActive);
+                            isPassComplete &= isComplete || !source.isMember();
+                            repairRanges(replica, ranges, sources, pairIndex + 1, isActive);
                         })
                 .start();
     }

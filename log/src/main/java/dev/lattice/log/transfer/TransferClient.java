@@ -36,6 +36,13 @@ final class TransferClient {
         return network.getPeer(nodeId).isReachable();
     }
 
+    List<String> listReachableNodes() {
+        return network.listPeers().stream()
+                .filter(Peer::isReachable)
+                .map(Peer::getNodeId)
+                .toList();
+    }
+
     /** Calls {@code callback} exactly once and later, with {@link TransferResponse.Unavailable} on a link failure. */
     void sendRequest(String nodeId, TransferRequest request, Consumer<TransferResponse> callback) {
         Peer peer = network.getPeer(nodeId);

@@ -31,9 +31,9 @@ public sealed interface TransferRequest extends TypedMessage {
     /**
      * Reads committed entries or, unless {@code target} is {@link LogPosition#START}, the log that ends at {@code target}.
      * The page starts after the sender's {@code last} prefix if the source has that in memory, else after {@code
-     * afterIndex}.
+     * afterIndex}. It has up to {@code batchCount} times the source's batch size; release 0.3.0 ignores that field.
      */
-    record ReadEntries(int shard, long afterIndex, LogPrefix last, LogPosition target)
+    record ReadEntries(int shard, long afterIndex, LogPrefix last, LogPosition target, int batchCount)
             implements TransferRequest, ShardMessage {
         static final int TYPE = 1;
 
@@ -47,7 +47,7 @@ public sealed interface TransferRequest extends TypedMessage {
             writer.writeVarint(shard).writeVarint(afterIndex);
             last.position().writeTo(writer);
             target.writeTo(writer);
-            writer.writeInt32(last.checksum());
+            writer.writeInt32(last.checksum()).writeVarint(batchCount);
         }
 
         private static ReadEntries readFields(ByteReader fields) {
@@ -55,7 +55,12 @@ public sealed interface TransferRequest extends TypedMessage {
             long afterIndex = fields.readVarint();
             LogPosition last = LogPosition.readFrom(fields);
             LogPosition target = LogPosition.readFrom(fields);
-            return new ReadEntries(shard, afterIndex, new LogPrefix(last, LogPrefix.readChecksum(fields)), target);
+            return new ReadEntries(
+                    shard,
+                    afterIndex,
+                    new LogPrefix(last, LogPrefix.readChecksum(fields)),
+                    target,
+                    fields.hasRemaining() ? fields.readVarint32() : 1);
         }
     }
 

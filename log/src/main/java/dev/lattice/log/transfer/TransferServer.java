@@ -84,21 +84,31 @@ public final class TransferServer {
 
         long commitIndex = replica.getCommitIndex();
         long appliedIndex = tail.getBase().index();
-        int maxBytes = context.settings().batchBytes();
+        int maxBytes = context.settings().batchBytes()
+                * Math.min(request.batchCount(), context.settings().getMaxPageBatchCount());
         boolean hasTarget = !request.target().equals(LogPosition.START);
         long lastIndex = hasTarget ? request.target().index() : commitIndex;
         long afterIndex = tail.containsPrefix(request.last())
                 ? Math.min(request.last().position().index(), lastIndex)
                 : request.afterIndex();
+        Consumer<TransferResponse> sendPage = response -> {
+            // Two round trips pass between the last page of a catch-up and the reply to the owner's next probe.
+            if (!hasTarget
+                    && response instanceof TransferResponse.Entries page
+                    && page.batch().getLastIndex() >= appliedIndex) {
+                storage.holdTail(request.shard());
+            }
+            respond.accept(response);
+        };
         // A log that no longer contains the target has changed since it was reported, and must not be adopted.
         if ((hasTarget && !tail.containsPosition(request.target())) || afterIndex > lastIndex) {
             respond.accept(new TransferResponse.Unavailable());
         } else if (afterIndex >= appliedIndex) {
-            respond.accept(new TransferResponse.Entries(
+            sendPage.accept(new TransferResponse.Entries(
                     tail.readBatch(afterIndex, lastIndex, maxBytes), commitIndex, appliedIndex));
         } else {
             KeyValueStore store = context.environment().store();
-            readStore(replica, respond, () -> {
+            readStore(replica, sendPage, () -> {
                 EntryBatch batch = StoreFormat.readRetainedEntries(store, request.shard(), afterIndex, maxBytes);
                 return batch == null
                         ? new TransferResponse.NotRetained()
@@ -137,7 +147,7 @@ public final class TransferServer {
 
     private void readRange(String receiverId, TransferRequest.ReadRange request, Consumer<TransferResponse> respond) {
         Replica replica = storage.getReplica(request.shard());
-        if (replica.getState().needsCopy()) {
+        if (replica.getState().needsCopy() || replica.getTail().getLastIndex() == 0) {
             respond.accept(new TransferResponse.Unavailable());
             return;
         }

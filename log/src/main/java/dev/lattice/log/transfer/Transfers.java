@@ -9,6 +9,7 @@ import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -64,16 +65,23 @@ public final class Transfers {
             startCopy(replica, sourceId, onCompleted);
             return;
         }
-        var fetch = new EntryFetch(storage, client, replica, sourceId, LogPosition.START, outcome -> {
-            cancelTransfer(shard);
-            if (outcome == TransferOutcome.COMPLETED) {
-                onCompleted.run();
-            } else if (outcome == TransferOutcome.COPY_REQUIRED) {
-                startCopy(replica, sourceId, onCompleted);
-            } else if (outcome == TransferOutcome.DIVERGED) {
-                handleDivergence(replica);
-            }
-        });
+        var fetch = new EntryFetch(
+                storage,
+                client,
+                context.settings().getMaxPageBatchCount(),
+                replica,
+                sourceId,
+                LogPosition.START,
+                outcome -> {
+                    cancelTransfer(shard);
+                    if (outcome == TransferOutcome.COMPLETED) {
+                        onCompleted.run();
+                    } else if (outcome == TransferOutcome.COPY_REQUIRED) {
+                        startCopy(replica, sourceId, onCompleted);
+                    } else if (outcome == TransferOutcome.DIVERGED) {
+                        handleDivergence(replica);
+                    }
+                });
         transfers[shard] = fetch;
         catchUps.addTransfer(fetch);
     }
@@ -83,13 +91,14 @@ public final class Transfers {
             Replica replica, String sourceId, LogPosition target, Consumer<TransferOutcome> onFinished) {
         int shard = replica.getShard();
         cancelTransfer(shard);
-        var fetch = new EntryFetch(storage, client, replica, sourceId, target, outcome -> {
-            cancelTransfer(shard);
-            if (outcome == TransferOutcome.DIVERGED) {
-                handleDivergence(replica);
-            }
-            onFinished.accept(outcome);
-        });
+        var fetch = new EntryFetch(
+                storage, client, context.settings().getMaxPageBatchCount(), replica, sourceId, target, outcome -> {
+                    cancelTransfer(shard);
+                    if (outcome == TransferOutcome.DIVERGED) {
+                        handleDivergence(replica);
+                    }
+                    onFinished.accept(outcome);
+                });
         transfers[shard] = fetch;
         fetch.start();
     }
@@ -118,6 +127,10 @@ public final class Transfers {
             catchUps.removeTransfer(transfer);
             copies.removeTransfer(transfer);
         }
+    }
+
+    List<String> listReachableNodes() {
+        return client.listReachableNodes();
     }
 
     boolean hasTransfer(int shard) {

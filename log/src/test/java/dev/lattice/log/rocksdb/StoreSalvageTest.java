@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEntry;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.StoreFormat;
@@ -17,12 +18,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreSalvageTest {
     private static final int SHARD_COUNT = 3;
@@ -32,6 +35,24 @@ class StoreSalvageTest {
 
     /** A block of 16 KiB holds this many values. */
     private static final int MAX_VALUES_PER_BLOCK = 5;
+
+    /** Each key is a partition, and the value {1} is its tombstone. */
+    private static final EntryApplier APPLIER = new EntryApplier() {
+        @Override
+        public void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
+            throw new UnsupportedOperationException("A salvage applies no entries");
+        }
+
+        @Override
+        public boolean isTombstone(KeyValueReader.KeyValue value) {
+            return Arrays.equals(value.value(), new byte[] {1});
+        }
+
+        @Override
+        public byte[] getPartitionPrefix(byte[] key) {
+            return Arrays.copyOf(key, createKey(0, 0).length);
+        }
+    };
 
     @TempDir
     private Path directory;
@@ -69,6 +90,64 @@ class StoreSalvageTest {
         }
     }
 
+    /** The keys that follow the ever shorter prefixes of the first damaged key are all in bad blocks. */
+    @Test
+    void keepsKeysBetweenBadBlocks() throws IOException {
+        try (var store = createSalvagedStore(48, 50, 100)) {
+            for (int index = 50 + MAX_VALUES_PER_BLOCK; index <= 100 - MAX_VALUES_PER_BLOCK; index++) {
+                assertThat(store.get(createKey(DAMAGED_SHARD, index))).isEqualTo(createValue(DAMAGED_SHARD, index));
+            }
+        }
+    }
+
+    /** A seek reads the first block of every later table file of level 0, whatever its end key. */
+    @Test
+    @ExpectedToFail(value = "Every scan of the earlier keys fails", withExceptions = AssertionError.class)
+    void keepsKeysBeforeTableFileWithBadFirstBlock() throws IOException {
+        int damagedIndex = 100;
+        Path source = directory.resolve("store");
+        try (var store = RocksDbStore.open(source)) {
+            for (int firstIndex = 0; firstIndex < 150; firstIndex += 50) {
+                var batch = new WriteBatch();
+                for (int index = firstIndex; index < firstIndex + 50; index++) {
+                    batch.put(createKey(DAMAGED_SHARD, index), createValue(DAMAGED_SHARD, index));
+                }
+                store.write(batch, true);
+            }
+        }
+        flipBit(source, new String(createValue(DAMAGED_SHARD, damagedIndex), 1_000, 24, StandardCharsets.ISO_8859_1));
+        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER);
+
+        try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
+            assertThat(store.hasLostKeys(createKey(DAMAGED_SHARD, 0), createKey(DAMAGED_SHARD, damagedIndex - 1)))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void keepsTombstoneThatReplacedValuesOfBadBlock() throws IOException {
+        Path source = directory.resolve("store");
+        byte[] tombstone = {1};
+        try (var store = RocksDbStore.open(source)) {
+            var batch = new WriteBatch();
+            for (int index = 0; index < KEY_COUNT; index++) {
+                batch.put(createKey(DAMAGED_SHARD, index), createValue(DAMAGED_SHARD, index));
+            }
+            store.write(batch, true);
+            store.write(
+                    new WriteBatch()
+                            .deleteRange(createKey(DAMAGED_SHARD, 101), createKey(DAMAGED_SHARD, 102))
+                            .put(createKey(DAMAGED_SHARD, 101), tombstone),
+                    true);
+        }
+        flipBit(source, new String(createValue(DAMAGED_SHARD, 101), 1_000, 24, StandardCharsets.ISO_8859_1));
+        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER);
+
+        try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
+            assertThat(store.get(createKey(DAMAGED_SHARD, 101))).isEqualTo(tombstone);
+        }
+    }
+
     /** Release 0.3.0 would take lost keys for absent ones, but replaces a store that has this file. */
     @Test
     void hasDamageMarkerUntilLostKeysAreDurablyReplaced() throws IOException {
@@ -87,6 +166,33 @@ class StoreSalvageTest {
         }
     }
 
+    /** A partition whose key is missing from the index would count as unchanged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsChangeIndexOnlyIfItIsComplete(boolean isDamaged) throws IOException {
+        Path source = directory.resolve("store");
+        try (var store = RocksDbStore.open(source)) {
+            var batch = new WriteBatch();
+            for (int index = 0; index < KEY_COUNT; index++) {
+                batch.put(new byte[] {StoreFormat.CHANGE_INDEX_TAG, (byte) index}, createValue(0, index));
+            }
+            store.write(batch, true);
+        }
+        if (isDamaged) {
+            flipBit(source, new String(createValue(0, 100), 1_000, 24, StandardCharsets.ISO_8859_1));
+        }
+        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER);
+
+        List<KeyValueReader.KeyValue> values = new ArrayList<>();
+        try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
+            store.scanRange(
+                    new byte[] {StoreFormat.CHANGE_INDEX_TAG},
+                    new byte[] {StoreFormat.CHANGE_INDEX_TAG + 1},
+                    values::add);
+        }
+        assertThat(values).hasSize(isDamaged ? 0 : KEY_COUNT);
+    }
+
     @Test
     void reportsMissingTableFileAsCorruption() throws IOException {
         Path source = directory.resolve("store");
@@ -99,7 +205,7 @@ class StoreSalvageTest {
             }
         }
 
-        assertThatThrownBy(() -> StoreSalvage.copyReadableValues(source, directory.resolve("salvaged")))
+        assertThatThrownBy(() -> StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER))
                 .isInstanceOfSatisfying(
                         StorageException.class,
                         exception -> assertThat(exception.isCorruption()).isTrue());
@@ -154,7 +260,7 @@ class StoreSalvageTest {
         for (int index : damagedIndexes) {
             flipBit(source, new String(createValue(DAMAGED_SHARD, index), 1_000, 24, StandardCharsets.ISO_8859_1));
         }
-        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"));
+        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER);
         return RocksDbStore.open(directory.resolve("salvaged"));
     }
 

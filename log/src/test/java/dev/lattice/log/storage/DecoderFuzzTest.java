@@ -48,7 +48,7 @@ class DecoderFuzzTest {
     void transferMessagesThrowOnlyMalformedDataException() {
         fuzzMessages(
                 TransferRequest::readFrom,
-                new TransferRequest.ReadEntries(1, 200, new LogPrefix(POSITION, 5), POSITION),
+                new TransferRequest.ReadEntries(1, 200, new LogPrefix(POSITION, 5), POSITION, 2),
                 new TransferRequest.ReadChunk(1, 7, new byte[] {1}, true));
         fuzzMessages(
                 TransferResponse::readFrom,

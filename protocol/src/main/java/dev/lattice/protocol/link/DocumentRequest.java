@@ -59,7 +59,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readString(),
                         fields.readVarint(),
                         fields.hasRemaining() && fields.readBoolean(),
-                        Author.readAppendedName(fields));
+                        Author.readAppendedName(fields),
+                        fields.hasRemaining() ? fields.readList(ByteReader::readVarint) : List.of());
             case ReadFreeze.TYPE -> new ReadFreeze();
             case StoreConflict.TYPE ->
                 new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
@@ -353,8 +354,11 @@ public sealed interface DocumentRequest extends TypedMessage {
      * Freezes the document if its latest version is {@code seq}. Answered by {@code Frozen}.
      *
      * @param refusesConflicts whether an open conflict prevents it. Release 0.2.0 omits it
+     * @param acceptedConflictIds the conflicts that are exempt from {@code refusesConflicts}. An owner of release 0.3.0 ignores
+     *     them, and refuses the freeze
      */
-    record Freeze(String user, long seq, boolean refusesConflicts, String authorName) implements DocumentRequest {
+    record Freeze(String user, long seq, boolean refusesConflicts, String authorName, List<Long> acceptedConflictIds)
+            implements DocumentRequest {
         public static final int TYPE = 21;
 
         public Freeze(String user, long seq) {
@@ -365,6 +369,10 @@ public sealed interface DocumentRequest extends TypedMessage {
             this(user, seq, refusesConflicts, "");
         }
 
+        public Freeze(String user, long seq, boolean refusesConflicts, String authorName) {
+            this(user, seq, refusesConflicts, authorName, List.of());
+        }
+
         @Override
         public int getType() {
             return TYPE;
@@ -373,7 +381,11 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(user).writeVarint(seq).writeBoolean(refusesConflicts);
-            Author.writeAppendedName(writer, authorName);
+            if (acceptedConflictIds.isEmpty()) {
+                Author.writeAppendedName(writer, authorName);
+            } else {
+                writer.writeString(authorName).writeList(acceptedConflictIds, ByteWriter::writeVarint);
+            }
         }
     }
 

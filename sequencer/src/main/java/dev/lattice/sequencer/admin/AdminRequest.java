@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.admin;
 
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -28,6 +29,7 @@ public sealed interface AdminRequest extends TypedMessage {
             case InspectDocument.TYPE -> new InspectDocument(fields.readString(), fields.readVarint());
             case CountGateways.TYPE -> new CountGateways();
             case ReadSeq.TYPE -> new ReadSeq(fields.readString());
+            case StoreRevocation.TYPE -> new StoreRevocation(Revocation.readFrom(fields));
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -143,6 +145,21 @@ public sealed interface AdminRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(documentId);
+        }
+    }
+
+    /** Stores an operator's revocation on the coordinators and on this sequencer's disk. Needs feature level 4. No result. */
+    record StoreRevocation(Revocation revocation) implements AdminRequest {
+        static final int TYPE = 9;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            revocation.writeTo(writer);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
@@ -14,6 +15,7 @@ import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.link.GatewayRoster;
+import dev.lattice.sequencer.link.RevocationRelay;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.ServedShards;
@@ -39,6 +41,7 @@ public final class AdminSession implements LinkListener {
     private final ServedShards shards;
     private final IntSupplier gatewayCount;
     private final GatewayRoster gateways;
+    private final RevocationRelay revocations;
     private final Link link;
     private EventLoop.Timer idleTimer;
     /** Belongs to the background task while {@code busy}. */
@@ -55,12 +58,14 @@ public final class AdminSession implements LinkListener {
             ServedShards shards,
             IntSupplier gatewayCount,
             GatewayRoster gateways,
+            RevocationRelay revocations,
             Link link) {
         this.environment = environment;
         this.log = log;
         this.shards = shards;
         this.gatewayCount = gatewayCount;
         this.gateways = gateways;
+        this.revocations = revocations;
         this.link = link;
         this.idleTimer = scheduleIdleTimeout();
     }
@@ -91,6 +96,12 @@ public final class AdminSession implements LinkListener {
                     read.documentId(),
                     document -> sendResponse(encodeResult(writer -> writer.writeVarint(document.getCommittedSeq()))),
                     this::sendFailure);
+        } else if (request instanceof AdminRequest.StoreRevocation store) {
+            busy = true;
+            revocations.storeRevocation(
+                    StoredRevocation.fromRevocation(store.revocation(), StoredRevocation.OPERATOR),
+                    response -> sendResponse(
+                            response instanceof Failure failure ? encodeFailure(failure) : encodeResult(writer -> {})));
         } else if (request instanceof AdminRequest.OpenSnapshot open) {
             if (open.shard() >= shards.getShardCount()) {
                 throw new MalformedDataException(

@@ -3,17 +3,21 @@ package dev.lattice.sequencer.admin;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.PartitionReader;
+import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.store.DocumentApplier;
+import dev.lattice.sequencer.store.TombstoneReader;
 import dev.lattice.sequencer.store.UploadIndex;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +27,21 @@ final class ShardSnapshot implements AutoCloseable {
     private static final int PAGE_BYTES = 256 << 10;
 
     private final KeyValueStore.Snapshot snapshot;
+    private final KeyValueReader documents;
     private final int shard;
     private final EntryApplier applier = new DocumentApplier();
+    private final String startDocumentId;
     private final byte[] endKey;
     private byte[] nextKey;
 
     ShardSnapshot(KeyValueStore store, int shard, String startDocumentId, String endDocumentId) {
         this.snapshot = store.openSnapshot();
+        this.documents = new TombstoneReader(snapshot, shard);
         this.shard = shard;
-        this.nextKey = startDocumentId.isEmpty() ? new UploadIndex(shard).createEndKey() : encodeBound(startDocumentId);
+        this.startDocumentId = startDocumentId;
+        // A lost range can end at a document's prefix, which is its ID and a zero byte.
+        this.nextKey =
+                startDocumentId.isEmpty() ? new UploadIndex(shard).createEndKey() : encodeBound(startDocumentId + '\0');
         this.endKey = endDocumentId.isEmpty() ? StoreFormat.createStateEndKey(shard) : encodeBound(endDocumentId);
     }
 
@@ -44,7 +54,7 @@ final class ShardSnapshot implements AutoCloseable {
         List<KeyValue> values = new ArrayList<>();
         long[] byteCount = {0};
         try {
-            snapshot.scanRange(nextKey, endKey, value -> {
+            documents.scanRange(nextKey, endKey, value -> {
                 applier.checkValue(value);
                 values.add(value);
                 byteCount[0] += value.key().length + (long) value.value().length;
@@ -65,12 +75,18 @@ final class ShardSnapshot implements AutoCloseable {
 
     /** See {@link AdminRequest.LocateDamage}. */
     List<String> locateDamage() {
-        return new PartitionReader(snapshot, applier)
-                .scanUntilDamage(nextKey, endKey, value -> true).stream()
-                        .flatMap(range -> Stream.of(range.startKey(), range.endKey()))
-                        .filter(key -> !Arrays.equals(key, endKey))
-                        .map(this::decodeBound)
-                        .toList();
+        boolean[] hasReadValue = {false};
+        Optional<KeyRange> damage = new PartitionReader(documents, applier).scanUntilDamage(nextKey, endKey, value -> {
+            hasReadValue[0] = true;
+            return true;
+        });
+        // Without a document before the damage, a later start would make the caller ask again without end.
+        return damage.stream()
+                .flatMap(range ->
+                        Stream.of(hasReadValue[0] ? range.startKey() : encodeBound(startDocumentId), range.endKey()))
+                .filter(key -> !Arrays.equals(key, endKey))
+                .map(this::decodeBound)
+                .toList();
     }
 
     @Nullable

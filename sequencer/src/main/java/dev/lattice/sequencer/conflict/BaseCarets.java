@@ -3,8 +3,9 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentReader;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,9 +21,13 @@ final class BaseCarets {
     /** Its user has typed {@code [runStart, index)} without a pause. */
     private record Caret(int runStart, int index, boolean followsDeletion, long timeMillis) {}
 
-    private final Map<String, Caret> carets = new HashMap<>();
+    /** From the least recent. */
+    private final Map<ClientKey, Caret> carets = new LinkedHashMap<>();
 
-    BaseCarets(DocumentReader reader, long baseSeq, Set<String> users, CostMeter meter) {
+    private final ClientKey batchClient;
+
+    BaseCarets(DocumentReader reader, long baseSeq, ClientKey batchClient, Set<String> users, CostMeter meter) {
+        this.batchClient = batchClient;
         reader.visitEntries(Math.max(1, baseSeq - MAX_ENTRY_COUNT), baseSeq + 1, (seq, entry) -> {
             carets.values().removeIf(caret -> entry.timeMillis() - caret.timeMillis() > MAX_PAUSE_MILLIS);
             if (seq > baseSeq || (carets.isEmpty() && !users.contains(entry.user()))) {
@@ -30,7 +35,7 @@ final class BaseCarets {
             }
             Delta delta = DeltaCodec.decode(entry.delta());
             meter.addCost((long) entry.delta().length + carets.size());
-            carets.replaceAll((user, caret) -> new Caret(
+            carets.replaceAll((client, caret) -> new Caret(
                     delta.transformPosition(caret.runStart(), caret.runStart() == caret.index()),
                     delta.transformPosition(caret.index(), true),
                     caret.followsDeletion(),
@@ -38,13 +43,14 @@ final class BaseCarets {
             List<TextChange> changes = TextChange.listChanges(delta);
             if (users.contains(entry.user()) && changes.size() == 1) {
                 TextChange change = changes.get(0);
-                Caret previous = carets.get(entry.user());
+                var client = new ClientKey(entry.user(), entry.clientId());
+                Caret previous = carets.remove(client);
                 int runStart =
                         previous != null && (previous.index() == change.start() || previous.index() == change.end())
                                 ? Math.min(previous.runStart(), change.start())
                                 : change.start();
                 carets.put(
-                        entry.user(),
+                        client,
                         new Caret(
                                 runStart,
                                 change.start() + change.text().length(),
@@ -53,6 +59,11 @@ final class BaseCarets {
             }
             return true;
         });
+    }
+
+    /** Returns whether the character at {@code index} was just typed. */
+    boolean isInRun(int index) {
+        return carets.values().stream().anyMatch(caret -> caret.runStart() <= index && index < caret.index());
     }
 
     /** Returns the start of the typed runs that end at {@code index}, or {@code index}. */
@@ -73,9 +84,30 @@ final class BaseCarets {
                 .orElse(index);
     }
 
+    /**
+     * Returns the start of the run whose last keys {@code part} deletes, or -1 if it is no such correction by the run's own
+     * side. A longer deletion than one key must be beside another typist's run, because that typist then relies on none of it.
+     */
+    int findCorrectedRunStart(TextChange part, boolean isMine) {
+        return carets.entrySet().stream()
+                .filter(entry -> entry.getKey().equals(batchClient) == isMine)
+                .map(Map.Entry::getValue)
+                .filter(caret -> !part.isInsert() && caret.runStart() <= part.start() && part.end() == caret.index())
+                .filter(caret -> part.end() - part.start() == 1
+                        || skipRunsBefore(caret.runStart()) < caret.runStart()
+                        || skipRunsAfter(caret.index()) > caret.index())
+                .mapToInt(Caret::runStart)
+                .findFirst()
+                .orElse(-1);
+    }
+
     /** Returns the index in the base at which {@code side} continues a word of {@code user} in {@code passage}, or -1. */
     int findUnfinishedIndex(DocumentText base, Passage passage, Side side, String user) {
-        Caret caret = carets.get(user);
+        Caret caret = carets.entrySet().stream()
+                .filter(entry -> entry.getKey().user().equals(user))
+                .map(Map.Entry::getValue)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
         if (caret == null || caret.index() == 0 || Character.isWhitespace(base.charAt(caret.index() - 1))) {
             return -1;
         }

@@ -15,18 +15,31 @@ final class CheckPacer {
 
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /**
+     * An idle pacer saves one pause per {@link #MAX_PAUSE_NANOS}. It so makes up for a handover, or for a check that has
+     * blocked the later ones of its document while it waited for typing to end.
+     */
+    private static final long MAX_SKIPPED_PAUSE_COUNT =
+            TimeUnit.MILLISECONDS.toNanos(JunctionTracker.QUIET_MILLIS) / MAX_PAUSE_NANOS;
+
     private final EventLoop loop;
     private final ArrayDeque<Consumer<Runnable>> waitingReads = new ArrayDeque<>();
     private boolean isBusy;
+    private long idleStartNanos;
+    private long skippablePauseCount;
 
     CheckPacer(EventLoop loop) {
         this.loop = loop;
+        this.idleStartNanos = loop.getNanoTime();
     }
 
     /** Calls {@code startRead} in its turn. It must run its argument once, when the read has ended. */
     void addRead(Consumer<Runnable> startRead) {
         waitingReads.add(startRead);
         if (!isBusy) {
+            skippablePauseCount = Math.min(
+                    skippablePauseCount + (loop.getNanoTime() - idleStartNanos) / MAX_PAUSE_NANOS,
+                    MAX_SKIPPED_PAUSE_COUNT);
             startNextRead();
         }
     }
@@ -37,8 +50,14 @@ final class CheckPacer {
             long startNanos = loop.getNanoTime();
             waitingReads.remove().accept(() -> {
                 long pauseNanos = PAUSE_MULTIPLE * (loop.getNanoTime() - startNanos);
+                if (skippablePauseCount > 0) {
+                    skippablePauseCount--;
+                    pauseNanos = 0;
+                }
                 loop.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), this::startNextRead);
             });
+        } else {
+            idleStartNanos = loop.getNanoTime();
         }
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Runs the pending checks of one document in log order, each as a job of its user. */
 final class CheckRunner {
@@ -154,7 +155,10 @@ final class CheckRunner {
                     TimeUnit.MILLISECONDS.toNanos(Math.min(remainingMillis, REPEAT_MILLIS)), () -> runCheck(check, 1));
         } else {
             metrics.recordCheck(result.ignoredCount());
-            finishCheck(check, result.marks());
+            finishCheck(
+                    check,
+                    Stream.concat(result.marks().stream(), result.undoMarks().stream())
+                            .toList());
         }
     }
 

@@ -13,9 +13,11 @@ import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.StoredChoices;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,6 +43,12 @@ public final class ConflictWorker implements DocumentLog.Listener {
         final List<Long> revertedIds = new ArrayList<>();
         final List<Long> checkedSeqs = new ArrayList<>();
         final List<Query> queries = new ArrayList<>();
+
+        /** Those of {@link #additions} that checks have found. */
+        final List<StoredMark> checkedMarks = new ArrayList<>();
+
+        boolean storesMarks;
+        boolean hasPendingCheck;
     }
 
     private final DocumentLog document;
@@ -49,6 +57,7 @@ public final class ConflictWorker implements DocumentLog.Listener {
     private final Runnable onStopped;
     private final CheckRunner checks;
     private final MarkTable table = new MarkTable();
+    private final RecentDismissals dismissals = new RecentDismissals();
     private Inbox inbox = new Inbox();
     private List<Query> runningQueries = List.of();
 
@@ -115,8 +124,15 @@ public final class ConflictWorker implements DocumentLog.Listener {
         }
     }
 
-    private void addCheckResult(long seq, List<StoredMark> marks) {
+    private void addCheckResult(long seq, List<StoredMark> allMarks) {
+        // Without its details, the mark of a shared deletion would open at a paste anywhere.
+        boolean storesDetails = clusterLevel.isEnabled(Feature.MARK_DETAILS);
+        List<StoredMark> marks = allMarks.stream()
+                .filter(mark -> storesDetails
+                        || !SharedDeletion.awaitsUndo(mark.getDetails().cut()))
+                .toList();
         inbox.additions.addAll(marks);
+        inbox.checkedMarks.addAll(marks);
         inbox.checkedSeqs.add(seq);
         onCommitted();
     }
@@ -131,6 +147,10 @@ public final class ConflictWorker implements DocumentLog.Listener {
         Inbox round = inbox;
         inbox = new Inbox();
         runningQueries = round.queries;
+        // Below that level, a successor derives the same state from the entries. A gateway may learn of the level
+        // first.
+        round.storesMarks = !round.additions.isEmpty() || clusterLevel.isEnabled(Feature.CONFLICT_CHECKS);
+        round.hasPendingCheck = document.hasPendingCheck();
         isBusy = true;
         if (roundCount++ == 0) {
             // A failed worker's last marks may be uncommitted.
@@ -152,7 +172,7 @@ public final class ConflictWorker implements DocumentLog.Listener {
                         this::handleFailure);
     }
 
-    /** The marks follow a large edit within its user's share of the threads. */
+    /** The marks follow large or many edits within their user's share of the threads. */
     private void runRoundAsUser(String user, long seq, Inbox round) {
         if (isStopped) {
             return;
@@ -174,23 +194,29 @@ public final class ConflictWorker implements DocumentLog.Listener {
 
     /** Returns the rest of the round, for the event loop. Blocks. */
     private Runnable updateTable(DocumentReader reader, long seq, Inbox round) {
+        List<StoredMark> additions = new ArrayList<>(round.additions);
+        additions.removeAll(dismissals.listDismissedMarks(reader, round.checkedMarks));
+        if (round.hasPendingCheck) {
+            dismissals.addDismissals(reader, round.dismissedIds, seq);
+        }
+        Map<Long, StoredChoices> choicesById = Choices.describeDismissals(reader, round.dismissedIds, seq);
         MarkTable.Update update =
-                table.updateMarks(reader, seq, round.additions, round.dismissedIds, round.revertedIds);
-        return () -> logUpdate(update, round);
+                table.updateMarks(reader, seq, additions, round.dismissedIds, round.revertedIds, round.storesMarks);
+        return () -> logUpdate(update, choicesById, round);
     }
 
-    private void logUpdate(MarkTable.Update update, Inbox round) {
+    private void logUpdate(MarkTable.Update update, Map<Long, StoredChoices> choicesById, Inbox round) {
         String documentId = document.getDocumentId();
         List<LogRecord> records = new ArrayList<>();
-        // Below that level, a successor derives the same state from the entries. A gateway may learn of the level
-        // first.
-        if (!round.additions.isEmpty() || clusterLevel.isEnabled(Feature.CONFLICT_CHECKS)) {
-            boolean storesDetails = clusterLevel.isEnabled(Feature.MARK_DETAILS);
+        boolean storesDetails = clusterLevel.isEnabled(Feature.MARK_DETAILS);
+        if (round.storesMarks) {
             for (StoredMark mark : update.storedMarks()) {
                 records.add(new LogRecord.ConflictReport(documentId, storesDetails ? mark : mark.withoutDetails()));
             }
         }
-        update.deletedIds().forEach(id -> records.add(new LogRecord.ConflictResolution(documentId, id)));
+        for (long id : update.deletedIds()) {
+            records.add(new LogRecord.ConflictResolution(documentId, id, storesDetails ? choicesById.get(id) : null));
+        }
         // These come last, so that a failover repeats a check unless all of its marks are logged.
         round.checkedSeqs.forEach(seq -> records.add(new LogRecord.CheckCompletion(documentId, seq)));
         for (LogRecord record : records) {

@@ -53,10 +53,13 @@ final class EntryChanges {
     private final ConflictReader conflicts;
     private final VersionCursor versions;
     private final IdentityHashMap<TextChange, String> deletedTexts = new IdentityHashMap<>(1);
+    private final IdentityHashMap<String, Integer> textHashes = new IdentityHashMap<>(1);
+    private @Nullable InsertFilter insertFilter;
     private @Nullable RecentPastes recentPastes;
     private @Nullable RestoredVersion restoredVersion;
     private @Nullable DocumentText base;
     private @Nullable DocumentText result;
+    private @Nullable String firstReadableText;
 
     /** See {@link ConflictReader#findFirstReadableSeq}. Negative until it is read. */
     private long firstReadableSeq = -1;
@@ -114,6 +117,14 @@ final class EntryChanges {
                 || (inserts.size() == 1 && inserts.get(0).text().length() > 1);
     }
 
+    /** Returns false only if no insert contains {@code text}. It scans no insert more than once for all calls. */
+    boolean mayInsertText(String text) {
+        if (insertFilter == null) {
+            insertFilter = new InsertFilter(inserts);
+        }
+        return insertFilter.mayContainText(text);
+    }
+
     boolean hasFormatIn(int start, int end) {
         int index = countWhile(formats, format -> format.end() <= start);
         return start < end && index < formats.size() && formats.get(index).start() < end;
@@ -142,9 +153,22 @@ final class EntryChanges {
         return new DocumentText(reader.readContent(versionSeq)).toString();
     }
 
+    /** Returns the first version that the entry's user may read. Call it only if an earlier one {@link #isHidden}. Blocks. */
+    String readFirstReadableText() {
+        if (firstReadableText == null) {
+            firstReadableText = readEarlierText(Math.min(readFirstReadableSeq(), seq - 1));
+        }
+        return firstReadableText;
+    }
+
     /** Returns whether the entry's user has shown that it may read the text that was deleted with {@code cut}. Blocks. */
     boolean knowsContext(CutPassage cut) {
         return user.equals(cut.user()) || (readFirstReadableSeq() != 0 && !isHidden(cut.baseSeq()));
+    }
+
+    /** Returns whether the entry's user has shown that it may read every version. Blocks. */
+    boolean knowsHistory() {
+        return readFirstReadableSeq() == 1;
     }
 
     /** Returns whether that user's access is logged, and begins after version {@code versionSeq}. Blocks. */
@@ -165,6 +189,16 @@ final class EntryChanges {
             return false;
         });
         return isSameBatch[0];
+    }
+
+    /** Returns the time from entry {@code earlierSeq} to this one. Blocks. */
+    long readMillisSince(long earlierSeq) {
+        long[] earlierMillis = {entry.timeMillis()};
+        reader.visitEntries(earlierSeq - 1, earlierSeq, (entrySeq, earlier) -> {
+            earlierMillis[0] = earlier.timeMillis();
+            return false;
+        });
+        return entry.timeMillis() - earlierMillis[0];
     }
 
     /** Returns the version that the entry restores, or null if it is no restore or its user had not seen {@code seenSeq}. Blocks. */
@@ -192,6 +226,16 @@ final class EntryChanges {
     /** Blocks. */
     String readDeletedText(TextChange change) {
         return deletedTexts.computeIfAbsent(change, key -> readBase().subSequence(change.start(), change.end()));
+    }
+
+    /** Returns a non-negative hash of {@code text} without its spaces. It is stored, and computed once for all marks. */
+    int computeHash(String text) {
+        return textHashes.computeIfAbsent(
+                text,
+                key -> Integer.MAX_VALUE
+                        & key.chars()
+                                .filter(unit -> !DocumentText.isSpace(unit))
+                                .reduce(0, (hash, unit) -> 31 * hash + unit));
     }
 
     private long readFirstReadableSeq() {

@@ -21,24 +21,28 @@ import java.util.TreeSet;
 
 /** Finds the text that lacks one side's format, because the other side inserted, replaced or moved it. */
 final class FormatComparison {
+    private record Deletion(Passage passage, Gap gap) {}
+
     /** A formatted passage is recognized in a later paste by up to this many deleted characters on each side of its start. */
     private static final int CONTEXT_LENGTH = 128;
 
+    /** Only the latest short deletions await a paste, so that corrections evict no cut conflict from the table. */
+    private static final int MAX_SHORT_CUT_COUNT = 16;
+
     private static final int GAP_BYTES = 256;
 
-    private final DocumentText unmaskedBase;
     private final DocumentText base;
     private final boolean isRestricted;
     private final CostMeter meter;
     private final Set<Range> ranges =
             new TreeSet<>(Comparator.comparingInt(Range::start).thenComparingInt(Range::end));
-    private final Map<String, Passage> cutPassages = new LinkedHashMap<>();
+    private final Map<String, Deletion> unpastedDeletions = new LinkedHashMap<>();
 
     /** For {@code isRestricted}, see {@link HiddenText}. */
     FormatComparison(Batch batch, Document baseContent, boolean isRestricted, CostMeter meter) {
         this.isRestricted = isRestricted;
         this.meter = meter;
-        unmaskedBase = new DocumentText(baseContent, meter);
+        var unmaskedBase = new DocumentText(baseContent, meter);
         base = isRestricted ? HiddenText.maskBase(unmaskedBase, batch.theirs(), meter) : unmaskedBase;
         var mine = new Side(base, unmaskedBase, batch.mine(), batch.myIndexes(), meter);
         var theirs = new Side(base, base, batch.theirs(), batch.theirIndexes(), meter);
@@ -52,29 +56,73 @@ final class FormatComparison {
         return List.copyOf(ranges);
     }
 
-    /** Returns the deleted texts that lack a format if they are pasted later, each with the first entry that deleted there. Blocks. */
+    /** Returns the long deleted texts that lack a format if they are pasted later, each with the first entry that deleted there. Blocks. */
     Map<String, Long> findCutSeqs(DocumentReader reader, Batch batch) {
+        Map<String, Passage> passages = new LinkedHashMap<>();
         Map<Integer, PassageHistory> histories = new TreeMap<>();
-        Map<String, Long> cutSeqs = new LinkedHashMap<>();
-        cutPassages
-                .values()
-                .forEach(passage -> histories.put(
-                        passage.start(),
-                        new PassageHistory(passage, batch.client().user())));
+        unpastedDeletions.forEach((text, deletion) -> {
+            if (isSearchable(text)) {
+                passages.put(text, deletion.passage());
+                histories.put(
+                        deletion.passage().start(),
+                        new PassageHistory(deletion.passage(), batch.client().user()));
+            }
+        });
         if (!histories.isEmpty()) {
             PassageHistory.replayEntries(reader, batch, base.getContent(), List.copyOf(histories.values()), meter);
         }
-        cutPassages.forEach((text, passage) -> cutSeqs.put(
+        Map<String, Long> cutSeqs = new LinkedHashMap<>();
+        passages.forEach((text, passage) -> cutSeqs.put(
                 text,
                 Math.min(batch.lastSeq(), Objects.requireNonNull(histories.get(passage.start())).firstDeletionSeq)));
         return cutSeqs;
+    }
+
+    /** Returns the latest deletions of formatted text whose paste {@link #findCutSeqs} does not cover. Blocks. */
+    List<EntryDeletion> findShortCuts(DocumentReader reader, Batch batch) {
+        if (unpastedDeletions.isEmpty()) {
+            return List.of();
+        }
+        var indexes = new TreeSet<Integer>();
+        unpastedDeletions
+                .values()
+                .forEach(deletion -> indexes.add(deletion.gap().formatStart()));
+        Map<Integer, EntryDeletion> found =
+                EntryDeletion.findDeletions(reader, batch, base.getContent(), indexes, meter);
+        List<EntryDeletion> cuts = new ArrayList<>();
+        unpastedDeletions.forEach((text, deletion) -> {
+            Gap gap = deletion.gap();
+            EntryDeletion cut = found.get(gap.formatStart());
+            if (cut == null) {
+                return;
+            }
+            int length = gap.end() - gap.start();
+            boolean isHidden = isRestricted && HiddenText.hasPlaceholder(text + cut.text());
+            if (!isSearchable(text)) {
+                // An undo restores all that Backspaces have deleted.
+                cuts.add(new EntryDeletion(cut.user(), cut.seq(), isHidden ? "" : text, length, cut.index()));
+            }
+            if (cut.length() < length && (isHidden || !cut.text().isEmpty())) {
+                cuts.add(new EntryDeletion(
+                        cut.user(), cut.seq(), isHidden ? "" : cut.text(), cut.length(), cut.index()));
+            }
+        });
+        return cuts.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(EntryDeletion::seq).reversed())
+                .limit(MAX_SHORT_CUT_COUNT)
+                .toList();
+    }
+
+    private boolean isSearchable(String text) {
+        return text.length() >= WordAlignment.MIN_MOVED_LENGTH && !(isRestricted && HiddenText.hasPlaceholder(text));
     }
 
     private void compareSides(Side side, Delta edit, Delta formatEdit, List<Passage> passages) {
         IndexMap mergedIndexes = side.mergedIndexes;
         IndexMap sideIndexes = IndexMap.fromDelta(edit);
         List<Gap> deletions = new ArrayList<>();
-        Map<String, Passage> deletedTexts = new LinkedHashMap<>();
+        Map<String, Deletion> deletedTexts = new LinkedHashMap<>();
         for (Gap gap : FormatGaps.findGaps(edit, formatEdit)) {
             meter.addBytes(GAP_BYTES);
             if (gap.start() == gap.end()
@@ -99,15 +147,17 @@ final class FormatComparison {
                 meter.addBytes(4L * CONTEXT_LENGTH);
                 deletedTexts.put(
                         readContext(gap),
-                        Objects.requireNonNull(passagesByStart.floorEntry(gap.start()))
-                                .getValue());
+                        new Deletion(
+                                Objects.requireNonNull(passagesByStart.floorEntry(gap.start()))
+                                        .getValue(),
+                                gap));
             }
         }
         deletedTexts.remove("");
         List<TextChange> inserts = TextChange.listChanges(edit).stream()
                 .filter(change -> !change.text().isBlank())
                 .toList();
-        for (Map.Entry<String, Passage> deletion : deletedTexts.entrySet()) {
+        for (Map.Entry<String, Deletion> deletion : deletedTexts.entrySet()) {
             String text = deletion.getKey();
             boolean isPasted = false;
             for (TextChange insert : inserts) {
@@ -115,11 +165,8 @@ final class FormatComparison {
                 Range copy = findCopy(text, insert);
                 isPasted |= addRange(mergedIndexes, start + copy.start(), start + copy.end());
             }
-            if (!isPasted
-                    && !isRestricted
-                    && text.length() >= WordAlignment.MIN_MOVED_LENGTH
-                    && cutPassages.size() < MarkTable.MAX_OPEN_COUNT) {
-                cutPassages.put(text, deletion.getValue());
+            if (!isPasted && unpastedDeletions.size() < MarkTable.MAX_OPEN_COUNT) {
+                unpastedDeletions.put(text, deletion.getValue());
             }
         }
     }
@@ -133,7 +180,17 @@ final class FormatComparison {
         for (WordAlignment.Copy copy : alignment.listCopies(start, base.findBoundary(gap.formatEnd(), gap.end()))) {
             isMoved |= !copy.isPhrase() && addRange(mergedIndexes, copy.sideStart(), copy.sideEnd());
         }
-        return isMoved;
+        if (isMoved || !isShort(gap)) {
+            return isMoved;
+        }
+        return alignment
+                .findPossibleCopy(gap.start(), gap.end())
+                .map(copy -> addRange(mergedIndexes, copy.sideStart(), copy.sideEnd()))
+                .orElse(false);
+    }
+
+    private static boolean isShort(Gap gap) {
+        return gap.end() - gap.start() < WordAlignment.MIN_MOVED_LENGTH;
     }
 
     /** Returns whether an insert has the format on both sides, apart from a newline, or extends a formatted word. */
@@ -151,9 +208,12 @@ final class FormatComparison {
                         || (gap.formatStart() < index && base.isLineStart(index));
     }
 
-    /** A format that was undone is still an attribute of its side's edit. */
+    /** A format that was undone is still an attribute of its side's edit. The formats of an unproven base are hidden. */
     private boolean changesFormat(Gap gap) {
-        Delta content = unmaskedBase.getSlice(gap.formatStart(), gap.formatEnd());
+        if (isRestricted) {
+            return true;
+        }
+        Delta content = base.getSlice(gap.formatStart(), gap.formatEnd());
         Delta format = Delta.builder()
                 .retain(gap.formatEnd() - gap.formatStart(), gap.format())
                 .build();
@@ -179,6 +239,9 @@ final class FormatComparison {
     }
 
     private String readContext(Gap gap) {
+        if (isShort(gap)) {
+            return base.subSequence(gap.start(), gap.end()).strip();
+        }
         int start = Math.max(gap.start(), gap.formatStart() - CONTEXT_LENGTH);
         int end = Math.min(gap.end(), gap.formatStart() + CONTEXT_LENGTH);
         return base.subSequence(

@@ -40,6 +40,10 @@ final class HiddenText {
         return hasPlaceholder(maskedBase.subSequence(overlap.start(), overlap.end()));
     }
 
+    static String maskText(String text) {
+        return PLACEHOLDER.repeat(text.length());
+    }
+
     static boolean hasPlaceholder(String maskedText) {
         return maskedText.contains(PLACEHOLDER);
     }

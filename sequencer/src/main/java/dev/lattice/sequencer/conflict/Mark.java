@@ -7,6 +7,7 @@ import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
 import dev.lattice.sequencer.history.WordBoundaries;
+import dev.lattice.sequencer.store.CutPart;
 import dev.lattice.sequencer.store.CutPassage;
 import dev.lattice.sequencer.store.MarkHistory;
 import dev.lattice.sequencer.store.StoredMark;
@@ -20,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,9 @@ final class Mark {
     /** Whether another mark has since kept it from opening. A replay may lack that mark, and so have another result. */
     boolean needsCheckpoint;
 
+    /** The last conflict to join this one that a user who has its ID may not have seen, or 0. That ID must then be replaced. */
+    long unseenId;
+
     /** The work of all marks on the entries since then. */
     long replayCost;
 
@@ -72,9 +77,15 @@ final class Mark {
     private boolean isExtended;
     private SentenceEnds sentenceEnds;
     private List<Conflict.Wording> wordings = List.of();
+
+    /** Has placeholders for the reporter's wording if {@link #isRestricted}, so that no decision confirms a guess at it. */
     private List<String> wordingTexts = List.of();
+
     private long wordingBytes;
     private @Nullable String markedText;
+
+    /** Whether it was loaded in the form of feature level 3, which has no {@link MarkHistory}. */
+    private final boolean lacksHistory;
 
     // See MarkHistory.
     private final OpenPeriods periods;
@@ -82,14 +93,19 @@ final class Mark {
     private long openedSeq;
     private long markedSeq;
     private long twinRemovalSeq;
-    private @Nullable CutPassage cutPart;
+    private final CutParts cutParts;
 
     /** The last entry in which a search found the passage. */
     private long foundSeq;
 
     Mark(StoredMark stored) {
+        this(stored, stored.conflict().id());
+    }
+
+    Mark(StoredMark stored, long id) {
         Conflict conflict = stored.conflict();
-        id = conflict.id();
+        this.id = id;
+        lacksHistory = stored.details() == null && stored.markedText() != null;
         isRestricted = stored.isRestricted();
         start = conflict.start();
         end = conflict.end();
@@ -109,7 +125,7 @@ final class Mark {
         sentenceEnds = new SentenceEnds(details.sentenceEnds());
         periods = new OpenPeriods(details.history().periods());
         firstSeq = details.history().firstSeq();
-        cutPart = details.history().cutPart();
+        cutParts = new CutParts(details.history().cutParts());
         openedSeq = details.history().openedSeq();
         markedSeq = details.history().markedSeq();
         twinRemovalSeq = details.history().twinRemovalSeq();
@@ -126,7 +142,9 @@ final class Mark {
 
     /** Returns whether an open one of {@code marks} {@code hasPassage}, and then sets {@link #needsCheckpoint}. */
     private boolean yieldToMark(Collection<Mark> marks, Predicate<Mark> hasPassage) {
-        boolean isTaken = marks.stream().anyMatch(other -> other.isOpen && other.seq == seq && hasPassage.test(other));
+        boolean isTaken = marks.stream()
+                .filter(other -> SharedDeletion.isSharedDeletion(this) || !SharedDeletion.isSharedDeletion(other))
+                .anyMatch(other -> other.isOpen && other.seq == seq && hasPassage.test(other));
         needsCheckpoint |= isTaken;
         return isTaken;
     }
@@ -149,7 +167,13 @@ final class Mark {
                         isExtended,
                         endedSeq,
                         cut,
-                        new MarkHistory(firstSeq, openedSeq, markedSeq, twinRemovalSeq, periods.listPeriods(), cutPart),
+                        new MarkHistory(
+                                firstSeq,
+                                openedSeq,
+                                markedSeq,
+                                twinRemovalSeq,
+                                periods.listPeriods(),
+                                cutParts.listParts()),
                         sentenceEnds.indexes()));
     }
 
@@ -172,9 +196,14 @@ final class Mark {
         return !isRestricted && index >= 0 && index < readerCount;
     }
 
-    /** Returns whether the conflict ended only because its passage was deleted with the text around it. */
+    /** Returns whether the conflict ended only because its passage was deleted with the text around it, or has cut parts. */
     boolean awaitsPaste() {
-        return !isOpen && cut != null && cut.wasOpen() && (cut.hasContext() || isDeleted());
+        return !isOpen && (!cutParts.isEmpty() || (cut != null && cut.wasOpen() && (cut.hasContext() || isDeleted())));
+    }
+
+    /** Returns whether one character of {@code user} can be the paste of a part. */
+    boolean awaitsKeystroke(String user) {
+        return cutParts.awaitsKeystroke(user);
     }
 
     boolean overlaps(Mark other) {
@@ -190,6 +219,7 @@ final class Mark {
         return contains(other)
                 && other.contains(this)
                 && users.equals(other.users)
+                && (isOpen || other.cutParts.listParts().containsAll(cutParts.listParts()))
                 && ((cut == null || other.cut == null) ? Objects.equals(cut, other.cut) : cut.isSamePassage(other.cut));
     }
 
@@ -237,11 +267,43 @@ final class Mark {
         inheritHistory(other);
     }
 
+    /** Call it before {@code other} joins this mark. Unless it is a further report of the same conflict, this needs a new ID. */
+    void recordJoin(Mark other) {
+        boolean isSameMerge =
+                LongStream.of(openedSeq, other.firstSeq, other.openedSeq).allMatch(otherSeq -> otherSeq == firstSeq)
+                        && overlaps(other)
+                        && Math.max(end, other.end) - Math.min(start, other.start) <= SPARE_TEXT_LENGTH;
+        String firstText = findFirstText();
+        String otherText = other.findFirstText();
+        boolean addsNothing = contains(other)
+                && users.containsAll(other.users)
+                && firstText != null
+                && ((isIntact() && firstText.equals(text))
+                        || (otherText != null && firstText.strip().equals(otherText.strip())));
+        if (other.unseenId != 0 || lacksHistory || !(isSameMerge || addsNothing)) {
+            unseenId = other.id;
+        }
+    }
+
+    /** Returns the passage as it was marked, or null if that is not known. */
+    private @Nullable String findFirstText() {
+        List<MarkHistory.Period> ended = periods.listPeriods();
+        if (ended.isEmpty()) {
+            return isIntact() ? text : null;
+        }
+        return ended.get(0).text().isEmpty() ? null : ended.get(0).text();
+    }
+
+    /** Returns whether the passage may have read otherwise since it was marked. */
+    boolean mayHaveChanged() {
+        return lacksHistory || !periods.listPeriods().isEmpty();
+    }
+
     /** Call it when this mark replaces {@code other}. */
     void inheritHistory(Mark other) {
-        needsCheckpoint |= other.firstSeq < firstSeq || (cutPart == null && other.cutPart != null);
+        needsCheckpoint |= other.firstSeq < firstSeq || !other.cutParts.isEmpty();
         firstSeq = Math.min(firstSeq, other.firstSeq);
-        cutPart = cutPart == null ? other.cutPart : cutPart;
+        other.cutParts.listParts().forEach(cutParts::addPart);
     }
 
     /** A choice replaces the whole passage, so it would revert a deletion there. */
@@ -273,18 +335,37 @@ final class Mark {
     private void setWordings(List<Conflict.Wording> newWordings) {
         wordings = newWordings;
         wordingTexts = wordings.stream()
-                .map(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
+                .map(wording -> isRestricted && wording.user().equals(users.get(0))
+                        ? HiddenText.maskText(decodeText(wording))
+                        : decodeText(wording))
                 .toList();
         wordingBytes = new Conflict(id, seq, start, end, users, wordings).countWordingBytes();
         text = limitText(text);
         markedText = limitText(markedText);
     }
 
+    private static String decodeText(Conflict.Wording wording) {
+        return DeltaCodec.decode(wording.content()).getInsertedText();
+    }
+
+    /** Returns the texts of the wordings that the user of {@code entry} may read. Blocks. */
+    private List<String> listReadableWordings(EntryChanges entry) {
+        if (wordings.isEmpty() || isReader(entry.user)) {
+            return wordingTexts;
+        } else if (entry.knowsHistory()) {
+            return isRestricted ? wordings.stream().map(Mark::decodeText).toList() : wordingTexts;
+        }
+        // Below feature level 4, no version is known to be hidden.
+        return entry.isHidden(1) ? List.of() : wordingTexts;
+    }
+
     /** Returns whether {@code change} may replace exactly this passage by a wording, or undoes a resolution. */
     boolean isChoice(EntryChanges entry, TextChange change) {
         return isReplacedBy(change)
                 && (isOpen
-                        ? hasWordings() && (!isReader(entry.user) || wordingTexts.contains(change.text()))
+                        ? hasWordings()
+                                && (!(isReader(entry.user) || entry.knowsHistory())
+                                        || listReadableWordings(entry).contains(change.text()))
                         : change.text().equals(getKnownText(entry)));
     }
 
@@ -314,15 +395,14 @@ final class Mark {
         if (index < 0 || isReader(user)) {
             return index >= 0;
         }
-        boolean hasUnprovenBase = isRestricted && wordings.get(index).user().equals(users.get(0));
-        return !hasUnprovenBase && seenText != null && isSubsequence(newText, seenText);
+        return seenText != null && isSubsequence(newText, seenText);
     }
 
     private static List<String> listWords(String passage) {
         return WORD.matcher(passage).results().map(MatchResult::group).toList();
     }
 
-    private static boolean isSubsequence(String part, String whole) {
+    static boolean isSubsequence(String part, String whole) {
         int length = 0;
         for (int index = 0; index < whole.length() && length < part.length(); index++) {
             length += whole.charAt(index) == part.charAt(length) ? 1 : 0;
@@ -359,6 +439,17 @@ final class Mark {
         CutPassage newCut = changes.size() == 1 && !otherChoices.contains(changes.get(0))
                 ? describeCut(entry, changes.get(0))
                 : null;
+        boolean isChosen = isOpen
+                && changes.size() == 1
+                && isReplacedBy(changes.get(0))
+                && offersWordings()
+                && listReadableWordings(entry).contains(changes.get(0).text());
+        if (cut != null
+                && SharedDeletion.awaitsUndo(cut)
+                && markedText != null
+                && SharedDeletion.isAmbiguous(cut, entry, changes)) {
+            markedText = null;
+        }
         String openText = isOpen ? text : null;
         String knownText = changes.isEmpty() ? null : getKnownText(entry);
         String intactText = !changes.isEmpty() && isIntact() ? text : null;
@@ -398,11 +489,13 @@ final class Mark {
             if (isRevertedBy(entry, changes)) {
                 setOpen(false);
             }
-            updateState(entry.user, knownText, openText, hasInsert);
+            updateState(entry, knownText, openText, hasInsert);
         }
         if (isTouched && wasOpen && isOpen && readsContent) {
             CutPassage part = PasteSearch.describePart(entry, changes, earlierStart, earlierEnd);
-            cutPart = part != null || isRestored ? part : cutPart;
+            if (part != null) {
+                cutParts.addPart(new CutPart(part, false));
+            }
         }
         // An insert replaces the marked text, and tryEndAsReverted needs the first.
         boolean replacesFirstText = hasInsert && periods.listPeriods().isEmpty();
@@ -442,10 +535,22 @@ final class Mark {
                 removeWordings();
             }
         }
+        if (isChosen
+                && !isOpen
+                && (removesBoundary(entry, earlierStart, start) || removesBoundary(entry, earlierEnd, end))) {
+            // The wording has another neighbor than its author saw, and nobody wrote their joint word.
+            setOpen(true);
+            withdrawWordings();
+        }
         if (!sentenceEnds.indexes().isEmpty()) {
             followSentences(entry);
         }
         return areWordingsStale;
+    }
+
+    /** Returns whether the word boundary at {@code baseIndex} is none at {@code resultIndex}, after {@code entry}. Blocks. */
+    private static boolean removesBoundary(EntryChanges entry, int baseIndex, int resultIndex) {
+        return entry.readBase().isBoundary(baseIndex) && !entry.readResult().isBoundary(resultIndex);
     }
 
     /** Returns whether {@code entry} restores a version without this conflict. Only one with a text could open again. Blocks. */
@@ -470,6 +575,7 @@ final class Mark {
             // It was no conflict, so no undo or restore reopens it.
             markedText = null;
             needsText = false;
+            cutParts.removeParts(part -> true);
             removeWordings();
         }
     }
@@ -482,7 +588,7 @@ final class Mark {
         return !readsContent
                         || !deletesPassage
                         || isCut
-                        || (isReplacedBy(change) && wordingTexts.contains(change.text()))
+                        || (isReplacedBy(change) && listReadableWordings(entry).contains(change.text()))
                 ? null
                 : PassageSearch.describePassage(entry, change, start, end, isOpen, text, getKnownText(entry));
     }
@@ -526,54 +632,139 @@ final class Mark {
     }
 
     /**
-     * Returns a new mark if {@code entry} pastes a part of this conflict, or what may be text of it that its user may not read.
-     * This mark stays where it is, since the paste may be unrelated. Blocks.
+     * Adds a mark to {@code marks} for each paste by {@code entry} of a part of this conflict, or of what may be text of it that
+     * its user may not read. This mark stays where it is, since the paste may be unrelated. Blocks.
      */
-    @Nullable
-    Mark markPaste(EntryChanges entry, Collection<Mark> marks) {
-        CutPassage passage = cut != null && cut.wasOpen() ? cut : null;
-        CutPassage part = isOpen || passage != null ? cutPart : null;
-        Match match = null;
-        if (part != null && isHidden(part, entry)) {
-            match = new PasteSearch(part, entry).findByLength(start, end);
-        } else if (part != null) {
-            match = new PasteSearch(part, entry).findPart(start);
-            cutPart = match == null || isPartOf(part, match) ? part : null;
+    void markPastes(EntryChanges entry, Collection<Mark> marks) {
+        // A replay derives the same IDs.
+        var ids = new SplittableRandom(Long.reverse(seq) ^ id);
+        List<CutPart> parts = cutParts.listParts();
+        for (int index = parts.size() - 1; index >= 0; index--) {
+            markPastedPart(parts.get(index), entry, marks, ids);
         }
-        if (match == null && passage != null && isHidden(passage, entry)) {
-            match = new PasteSearch(passage, entry).findByLength(start, end);
-        } else if (match == null && passage != null && !passage.samples().isEmpty()) {
-            match = new PasteSearch(passage, entry).findPart(start);
-            if (match != null && !isPartOf(passage, match) && !isCovered(match, marks)) {
+        // A restore may bring back an earlier text of an open conflict elsewhere.
+        Match restored = isOpen && markedText != null && foundSeq < seq && entry.restoredSeq < seq
+                ? periods.findPassage(entry, markedText)
+                : null;
+        if (restored != null && !isCovered(restored, marks)) {
+            addPasteMark(restored, marks, ids);
+        }
+        CutPassage passage = cut != null && cut.wasOpen() ? cut : null;
+        if (passage != null && isHidden(passage, entry)) {
+            cut = markEqualLength(passage, entry, marks, ids) ? passage.withLengthMatch() : passage;
+        } else if (passage != null && !passage.samples().isEmpty()) {
+            Match match = new PasteSearch(passage, entry).findPart(start);
+            if (match == null || isCovered(match, marks)) {
+                return;
+            } else if (PasteSearch.isPartOf(passage, match)) {
+                addPasteMark(match, marks, ids);
+            } else {
                 moveMark(passage, match, passage.text(), true);
-                return null;
             }
         }
-        if (match == null || isCovered(match, marks)) {
-            return null;
+    }
+
+    private void markPastedPart(CutPart part, EntryChanges entry, Collection<Mark> marks, SplittableRandom ids) {
+        CutPassage passage = part.passage();
+        if (holdsOnlyParts() && !entry.user.equals(passage.user())) {
+            // No other user has it on the clipboard.
+            return;
         }
-        // A replay derives the same ID.
-        long pasteId = OriginalChecker.createId(new SplittableRandom(Long.reverse(seq) ^ id));
-        var paste = new Mark(
-                StoredMark.withoutText(new Conflict(pasteId, seq, match.start(), match.end(), users, List.of())));
+        // The part may come from another mark, so the readers of this one have no right to it.
+        if (isVersionHidden(passage, entry) || (holdsOnlyParts() && passage.length() == 0)) {
+            if (!part.isPasted() && markEqualLength(passage, entry, marks, ids)) {
+                if (passage.length() == 0) {
+                    cutParts.removeParts(passage::equals);
+                } else {
+                    cutParts.replacePart(part, new CutPart(passage.withLengthMatch(), false));
+                }
+            }
+            return;
+        }
+        var search = new PasteSearch(passage, entry);
+        boolean isUndecided = isOpen || (cut != null && cut.wasOpen());
+        Match match = part.isPasted() && foundSeq == seq
+                ? null
+                : isUndecided ? search.findPart(start) : search.findUnchangedPart(start);
+        if (PasteSearch.isKeystroke(passage)
+                && entry.user.equals(passage.user())
+                && entry.inserts.stream().anyMatch(insert -> !insert.text().isBlank())) {
+            cutParts.removeParts(passage::equals);
+            if (match != null && !isCovered(match, marks)) {
+                addPasteMark(match, marks, ids);
+            }
+            return;
+        } else if (match == null) {
+            return;
+        }
+        Mark paste = isCovered(match, marks) ? null : addPasteMark(match, marks, ids);
+        if (PasteSearch.isPartOf(passage, match)) {
+            return;
+        } else if (paste == null) {
+            cutParts.replacePart(part, new CutPart(passage, true));
+        } else {
+            cutParts.removeParts(passage::equals);
+            paste.cutParts.addPart(new CutPart(passage, true));
+        }
+    }
+
+    /** Returns whether it has added a mark for an insert with the deleted length of {@code passage}. Blocks. */
+    private boolean markEqualLength(
+            CutPassage passage, EntryChanges entry, Collection<Mark> marks, SplittableRandom ids) {
+        var search = new PasteSearch(passage, entry);
+        Match match = search.findByLength(start, end);
+        if (match == null || (holdsOnlyParts() && search.isExpired()) || isCovered(match, marks)) {
+            return false;
+        }
+        addPasteMark(match, marks, ids)
+                .cutParts
+                .addPart(CutPart.fromLength(passage.user(), passage.baseSeq(), passage.deletedLength()));
+        return true;
+    }
+
+    /** See {@link StoredMark#fromCutParts}. */
+    private boolean holdsOnlyParts() {
+        return readerCount == 0;
+    }
+
+    private Mark addPasteMark(Match match, Collection<Mark> marks, SplittableRandom ids) {
+        var paste = new Mark(StoredMark.withoutText(
+                new Conflict(OriginalChecker.createId(ids), seq, match.start(), match.end(), users, List.of())));
         paste.firstSeq = firstSeq;
         paste.needsCheckpoint = true;
         needsCheckpoint = true;
+        marks.add(paste);
         return paste;
     }
 
-    /** Returns whether {@code match} lacks so much of a long {@code passage} that another paste may have the rest. */
-    private static boolean isPartOf(CutPassage passage, Match match) {
-        return !passage.samples().isEmpty() && 4L * (match.end() - match.start()) < 3L * passage.length();
+    /** Returns an ended mark for the parts that a dismissal of this one does not decide, or null if there are none. */
+    @Nullable
+    Mark createUnpastedPartsMark() {
+        List<CutPart> parts = cutParts.listUnpastedParts();
+        long partsId = OriginalChecker.createId(new SplittableRandom(id));
+        return parts.isEmpty()
+                ? null
+                : new Mark(StoredMark.fromCutParts(
+                        new Conflict(partsId, seq, start, start, users, List.of()), firstSeq, parts));
     }
 
     private boolean isCovered(Match match, Collection<Mark> marks) {
-        return yieldToMark(marks, other -> other.start <= match.start() && match.end() <= other.end);
+        return yieldToMark(marks, other -> {
+            boolean isHost = other.start <= match.start() && match.end() <= other.end;
+            if (isHost && other != this && other.foundSeq < seq) {
+                other.unseenId = id;
+            }
+            return isHost;
+        });
     }
 
     /** Returns whether the user of {@code entry} may not read {@code passage}. Blocks. */
     private boolean isHidden(CutPassage passage, EntryChanges entry) {
-        return !entry.knowsContext(passage) && periods.isHidden(entry, passage.baseSeq()) && !isReader(entry.user);
+        return isVersionHidden(passage, entry) && !isReader(entry.user);
+    }
+
+    private boolean isVersionHidden(CutPassage passage, EntryChanges entry) {
+        return !entry.knowsContext(passage) && periods.isHidden(entry, passage.baseSeq());
     }
 
     /** Follows a paste of text that was cut before a restricted check marked its position. Blocks. */
@@ -592,7 +783,7 @@ final class Mark {
     private void followRestrictedCut(EntryChanges entry) {
         int userIndex = users.indexOf(entry.user);
         for (int index = 0; index < wordings.size() && userIndex >= 0 && userIndex < readerCount; index++) {
-            String wording = wordingTexts.get(index);
+            String wording = decodeText(wordings.get(index));
             String prefix = wording.substring(0, Math.min(wording.length(), SPARE_TEXT_LENGTH));
             for (TextChange insert : entry.inserts) {
                 if (!wordings.get(index).user().equals(entry.user)
@@ -651,6 +842,10 @@ final class Mark {
             }
             markedText = firstText;
             setOpen(false);
+            if (text != null && text.length() != end - start) {
+                // The range has grown in this round, and only an open mark reads its text again.
+                text = null;
+            }
         }
         return true;
     }
@@ -736,7 +931,7 @@ final class Mark {
             match = new Match(start, end, false, 0);
         }
         if (match != null
-                && (deletion != null || !isPartOf(passage, match))
+                && (deletion != null || !PasteSearch.isPartOf(passage, match))
                 && isUnmarked.test(match)
                 && (passage.wasOpen() || match.end() - match.start() == passage.length())) {
             moveMark(passage, match, passage.text(), passage.wasOpen());
@@ -752,6 +947,13 @@ final class Mark {
                                 .anyMatch(change -> change.start() < end && change.end() > start));
     }
 
+    /** Returns whether the marked text counts as restored if {@code change}, which touches this ended mark, inserts it. */
+    boolean mayReopenAt(EntryChanges entry, TextChange change) {
+        return cut == null
+                || !SharedDeletion.awaitsUndo(cut)
+                || SharedDeletion.mayBeUndo(cut, users, start, entry, change);
+    }
+
     /** Opens the conflict again if its text is back where it was, whatever has become of the text around it. */
     void reopenInPlace(RestoredText restored, Collection<Mark> marks) {
         EntryChanges entry = restored.entry();
@@ -762,11 +964,14 @@ final class Mark {
                         : restored.inserts().isEmpty())) {
             return;
         }
-        String marked = getKnownText(entry);
-        if (marked == null || marked.isBlank()) {
+        String knownText = getKnownText(entry);
+        if (knownText == null || knownText.isBlank()) {
             return;
         }
         CutPassage passage = cut;
+        String marked = SharedDeletion.awaitsUndo(passage)
+                ? SharedDeletion.findRestoredPart(knownText, restored.inserts())
+                : knownText;
         Match match;
         try {
             match = restored.findText(marked, passage != null && passage.wasOpen() ? passage.occurrenceCount() : 1);
@@ -774,7 +979,7 @@ final class Mark {
             // A wording may contain the marked text.
             if (match == null
                     || (passage != null && !restored.mayRevise(passage))
-                    || wordingTexts.stream()
+                    || listReadableWordings(entry).stream()
                             .anyMatch(wording -> wording.length() > marked.length()
                                     && containsText(wording, marked)
                                     && restored.findText(wording, 1) != null)) {
@@ -783,8 +988,9 @@ final class Mark {
         } catch (CostMeter.TooCostlyException exception) {
             match = new PassageSearch(PassageSearch.describeText(marked, markedSeq), entry).coverInserts();
         }
-        if (isUnmarked(match, marks)) {
+        if (SharedDeletion.awaitsUndo(passage) ? !isCovered(match, marks) : isUnmarked(match, marks)) {
             boolean hadEqualText = passage != null && passage.otherContextLength() >= 0;
+            markedText = marked;
             moveMark(match, marked, true, !hadEqualText && !restoresWords(marked));
         }
     }
@@ -803,6 +1009,10 @@ final class Mark {
 
     private void moveMark(CutPassage passage, Match match, String newText, boolean open) {
         moveMark(match, newText, open, match.contextLength() == passage.getContextLength() || !restoresWords(newText));
+        if (open && passage.wasOpen() && passage.baseSeq() < seq - 1) {
+            // The clipboard still has it.
+            cutParts.addPart(new CutPart(passage, true));
+        }
     }
 
     private void moveMark(Match match, String newText, boolean open, boolean mayKeepWordings) {
@@ -880,12 +1090,20 @@ final class Mark {
     }
 
     /** {@code openText} is the passage before the entry, if the conflict was open then. */
-    private void updateState(String user, @Nullable String knownText, @Nullable String openText, boolean hasInsert) {
+    private void updateState(
+            EntryChanges entry, @Nullable String knownText, @Nullable String openText, boolean hasInsert) {
         if (text != null && text.equals(knownText)) {
             setOpen(true);
         } else if (start == end
-                || (text != null && isKnownWording(user, text, knownText == null ? openText : knownText))) {
+                || (text != null && isKnownWording(entry.user, text, knownText == null ? openText : knownText))) {
             setOpen(false);
+            if (start < end) {
+                // A part of one wording is no merge, and deleting it was a step of this resolution.
+                cutParts.removeParts(part -> part.length() > 0
+                        && part.user().equals(entry.user)
+                        && listReadableWordings(entry).stream()
+                                .anyMatch(wording -> containsText(wording, part.text())));
+            }
         }
         // After a deletion the marked text stays, or retyping the first character that backspaces removed would reopen
         // it.

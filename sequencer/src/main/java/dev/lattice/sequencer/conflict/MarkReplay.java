@@ -62,13 +62,16 @@ final class MarkReplay {
             }
         }
         Map<Mark, RestoredText> restorations = new LinkedHashMap<>();
-        List<Mark> pastedMarks =
-                entry.hasPaste() ? marks.stream().filter(mark -> mark.seq < seq).toList() : List.of();
+        List<Mark> pastedMarks = entry.inserts.isEmpty()
+                ? List.of()
+                : marks.stream()
+                        .filter(mark -> mark.seq < seq && (entry.hasPaste() || mark.awaitsKeystroke(entry.user)))
+                        .toList();
         List<Mark> cutMarks = new ArrayList<>();
         for (Mark mark : marks) {
             if (mark.seq < seq) {
                 CutPassage earlierCut = mark.cut;
-                if (entry.hasPaste() && mark.mayBeRestored(entry)) {
+                if ((entry.hasPaste() || SharedDeletion.awaitsCharacter(earlierCut)) && mark.mayBeRestored(entry)) {
                     restorations.put(mark, RestoredText.fromMark(entry, mark));
                 }
                 mark.seq = seq;
@@ -101,12 +104,7 @@ final class MarkReplay {
             mark.endOnPastedCopy(entry);
             mark.followOpenCut(entry);
         }
-        for (Mark mark : pastedMarks) {
-            Mark paste = mark.markPaste(entry, marks);
-            if (paste != null) {
-                marks.add(paste);
-            }
-        }
+        pastedMarks.forEach(mark -> mark.markPastes(entry, marks));
         pastedMarks.forEach(mark -> mark.replaceLastCopy(marks));
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -36,8 +37,8 @@ public final class MarkTable {
     /** A client reports a mark within this many entries of its own edit. */
     private static final int MAX_REPORT_DELAY_ENTRIES = 10_000;
 
-    /** An entry that has and deletes fewer bytes costs the marks about as much as a keystroke. */
-    private static final int MIN_COSTLY_ENTRY_BYTES = 256;
+    /** A user's entries that have and delete fewer bytes in all cost the marks about as much as its keystrokes in one round. */
+    private static final int MIN_COSTLY_BYTES = 256;
 
     /** A mark is stored again after this many entries, which bounds what a load replays. */
     private static final int CHECKPOINT_ENTRY_COUNT = 10_000;
@@ -108,7 +109,9 @@ public final class MarkTable {
         List<List<TextChange>> edits = entries.stream()
                 .map(entry -> TextChange.listChanges(DeltaCodec.decode(entry.delta())))
                 .toList();
-        return marks.values().stream().noneMatch(mark -> mayReopen(mark, edits));
+        return marks.values().stream()
+                .noneMatch(mark -> mayReopen(mark, edits)
+                        || entries.stream().map(Entry::user).anyMatch(mark::awaitsKeystroke));
     }
 
     /** A keystroke reopens a mark only at its range. A paste can do so anywhere. */
@@ -142,7 +145,7 @@ public final class MarkTable {
         return isLoaded && marks.isEmpty();
     }
 
-    /** Returns the user of the costliest entry that an update to {@code newSeq} follows, unless all are small. Blocks. */
+    /** Returns the user whose entries cost an update to {@code newSeq} the most, unless that is little. Blocks. */
     Optional<String> findCostlyUser(DocumentReader reader, long newSeq, List<StoredMark> additions) {
         if (!isLoaded) {
             loadMarks(reader.getConflicts(), Set.of());
@@ -151,36 +154,38 @@ public final class MarkTable {
                         marks.values().stream().map(mark -> mark.seq),
                         additions.stream().map(mark -> mark.conflict().seq()))
                 .reduce(newSeq, Math::min);
-        var costliest = new Object() {
-            long byteCount = MIN_COSTLY_ENTRY_BYTES;
-            Optional<String> user = Optional.empty();
-        };
+        Map<String, Long> byteCounts = new LinkedHashMap<>();
         reader.visitEntries(firstSeq, newSeq, (entrySeq, entry) -> {
             long byteCount = entry.delta().length;
-            if (byteCount < MIN_COSTLY_ENTRY_BYTES) {
+            if (byteCount < MIN_COSTLY_BYTES) {
                 byteCount -= Math.min(0, DeltaCodec.decode(entry.delta()).getLengthChange());
             }
-            if (byteCount >= costliest.byteCount) {
-                costliest.byteCount = byteCount;
-                costliest.user = Optional.of(entry.user());
-            }
+            byteCounts.merge(entry.user(), byteCount, Long::sum);
             return true;
         });
-        return costliest.user;
+        return byteCounts.entrySet().stream()
+                .filter(total -> total.getValue() >= MIN_COSTLY_BYTES)
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
     }
 
     /** Advances to version {@code newSeq}, which none of {@code additions} may follow. Blocks. */
     Update updateMarks(DocumentReader reader, long newSeq, List<StoredMark> additions, List<Long> dismissedIds) {
-        return updateMarks(reader, newSeq, additions, dismissedIds, List.of());
+        return updateMarks(reader, newSeq, additions, dismissedIds, List.of(), true);
     }
 
-    /** Also ends the marks of {@code revertedIds}, which can open again. */
+    /**
+     * Also ends the marks of {@code revertedIds}, which can open again.
+     *
+     * @param storesMarks false if the caller logs only {@link Update#deletedIds}, so that no mark may change its ID
+     */
     Update updateMarks(
             DocumentReader reader,
             long newSeq,
             List<StoredMark> additions,
             List<Long> dismissedIds,
-            List<Long> revertedIds) {
+            List<Long> revertedIds,
+            boolean storesMarks) {
         ConflictReader stored = reader.getConflicts();
         var update = new Update(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>(), new ArrayList<>());
         seq = newSeq;
@@ -212,10 +217,14 @@ public final class MarkTable {
                 }
             }
         }
+        if (storesMarks) {
+            renewIds(isUnknown, update);
+        }
         List<Long> removedIds = new ArrayList<>(dismissedIds);
         for (long id : revertedIds) {
             Mark mark = marks.get(id);
-            if (mark == null || !mark.tryEndAsReverted()) {
+            // A changed passage that has its first text again may have reopened since the request was sent.
+            if (mark == null || !(mark.tryEndAsReverted() || mark.mayHaveChanged())) {
                 removedIds.add(id);
             }
         }
@@ -223,12 +232,19 @@ public final class MarkTable {
             Mark mark = marks.get(id);
             if (mark != null) {
                 deleteMark(mark, update);
+                Mark parts = mark.createUnpastedPartsMark();
+                if (parts != null) {
+                    addMark(parts, update);
+                }
             } else if (isUnknown.test(id)) {
                 // The request that stores it may have been overtaken.
                 update.deletedIds().add(id);
             }
         }
         joinNestedMarks(update);
+        if (storesMarks) {
+            renewIds(isUnknown, update);
+        }
         evictEndedMarks(update);
         if (isPartial && !update.deletedIds().isEmpty()) {
             loadMarks(stored, update.deletedIds());
@@ -300,9 +316,17 @@ public final class MarkTable {
     }
 
     private void addOpenMark(Mark mark, Update update) {
-        List<Mark> overlapping = streamOpenMarks().filter(mark::overlaps).toList();
-        if (overlapping.stream().anyMatch(other -> other.hasWordings() && mark.repeats(other))) {
+        if (SharedDeletion.isSharedDeletion(mark)) {
+            mark.isChanged = true;
+            marks.put(mark.id, mark);
             return;
+        }
+        List<Mark> overlapping = streamJoinableMarks().filter(mark::overlaps).toList();
+        for (Mark other : overlapping) {
+            if (other.hasWordings() && mark.repeats(other)) {
+                other.recordJoin(mark);
+                return;
+            }
         }
         if (overlapping.stream().anyMatch(other -> other.hasWordings() || other.lacksReporterOf(mark))) {
             // Their version of this passage was itself a merge that nobody wrote.
@@ -315,20 +339,25 @@ public final class MarkTable {
         }
         for (Mark other : overlapping) {
             if (other.subsumes(mark)) {
+                other.recordJoin(mark);
                 other.inheritHistory(mark);
+                if (mark.tryEndAsReverted()) {
+                    addMark(mark, update);
+                }
                 return;
             }
         }
         overlapping.stream().filter(mark::subsumes).forEach(other -> {
             mark.inheritHistory(other);
-            deleteMark(other, update);
+            retireMark(other, update);
         });
         overlapping.forEach(other -> other.resumeWordings(mark));
         boolean isFull = countOpenMarks() >= MAX_OPEN_COUNT;
-        Optional<Mark> host = streamOpenMarks()
+        Optional<Mark> host = streamJoinableMarks()
                 .filter(other -> !other.hasWordings() && (isFull || (!mark.hasWordings() && mark.overlaps(other))))
                 .min(Comparator.comparingInt(other -> Math.max(other.start - mark.end, mark.start - other.end)));
         if (host.isPresent()) {
+            host.get().recordJoin(mark);
             host.get().absorbMark(mark);
         } else {
             mark.isChanged = true;
@@ -338,18 +367,42 @@ public final class MarkTable {
 
     /** An ambiguous paste opens marks without wordings inside each other. */
     private void joinNestedMarks(Update update) {
-        List<Mark> sorted = streamOpenMarks()
+        for (Mark mark :
+                streamOpenMarks().filter(SharedDeletion::isSharedDeletion).toList()) {
+            if (streamOpenMarks().anyMatch(other -> other != mark && other.contains(mark))) {
+                deleteMark(mark, update);
+            }
+        }
+        List<Mark> sorted = streamJoinableMarks()
                 .filter(mark -> !mark.hasWordings())
                 .sorted(Comparator.<Mark>comparingInt(mark -> mark.start).thenComparingInt(mark -> -mark.end))
                 .toList();
         Mark host = null;
         for (Mark mark : sorted) {
             if (host != null && host.contains(mark)) {
+                host.recordJoin(mark);
                 host.absorbMark(mark);
-                deleteMark(mark, update);
+                retireMark(mark, update);
             } else {
                 host = mark;
             }
+        }
+    }
+
+    /** Replaces each mark that a later conflict has joined by a copy, on which a dismissal of the old ID has no effect. */
+    private void renewIds(LongPredicate isUnknown, Update update) {
+        for (Mark mark :
+                marks.values().stream().filter(mark -> mark.unseenId != 0).toList()) {
+            var random = new SplittableRandom(mark.unseenId);
+            long id;
+            do {
+                id = OriginalChecker.createId(random);
+            } while (!isUnknown.test(id));
+            var copy = new Mark(mark.toStoredMark(), id);
+            copy.needsText = mark.needsText;
+            copy.isChanged = true;
+            deleteMark(mark, update);
+            marks.put(id, copy);
         }
     }
 
@@ -364,9 +417,13 @@ public final class MarkTable {
                 .toList();
         int cutCount = 0;
         int resolvedCount = 0;
+        int undoCount = 0;
         long wordingBytes = streamOpenMarks().mapToLong(Mark::getWordingBytes).sum();
         for (Mark mark : ended) {
-            if (isPartial || (mark.awaitsPaste() ? ++cutCount > MAX_CUT_COUNT : ++resolvedCount > MAX_ENDED_COUNT)) {
+            boolean exceedsQuota = SharedDeletion.awaitsUndo(mark.cut)
+                    ? ++undoCount > SharedDeletion.MAX_COUNT
+                    : mark.awaitsPaste() ? ++cutCount > MAX_CUT_COUNT : ++resolvedCount > MAX_ENDED_COUNT;
+            if (isPartial || exceedsQuota) {
                 deleteMark(mark, update);
             } else if (mark.getWordingBytes() > 0 && wordingBytes + mark.getWordingBytes() > MAX_WORDING_BYTES) {
                 mark.removeWordings();
@@ -374,6 +431,13 @@ public final class MarkTable {
             } else {
                 wordingBytes += mark.getWordingBytes();
             }
+        }
+    }
+
+    /** Closes {@code mark}, which another has replaced. If its passage has changed, a restore of its first text reopens it. */
+    private void retireMark(Mark mark, Update update) {
+        if (!mark.tryEndAsReverted()) {
+            deleteMark(mark, update);
         }
     }
 
@@ -407,6 +471,10 @@ public final class MarkTable {
 
     private Stream<Mark> streamOpenMarks() {
         return marks.values().stream().filter(mark -> mark.isOpen);
+    }
+
+    private Stream<Mark> streamJoinableMarks() {
+        return streamOpenMarks().filter(mark -> !SharedDeletion.isSharedDeletion(mark));
     }
 
     private long countWordingBytes() {

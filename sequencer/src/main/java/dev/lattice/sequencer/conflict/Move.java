@@ -95,7 +95,13 @@ record Move(Overlap overlap, Copy copy) {
             }
             return listCopies(mover, passage.start(), passage.end()).stream()
                     .filter(copy -> copy.isMoved() && !copy.isPhrase())
-                    .anyMatch(copy -> !side.changesRange(copy.start(), copy.end()));
+                    .anyMatch(copy -> !side.changesRange(copy.start(), copy.end()) || revisesText(side, copy));
+        }
+
+        /** Returns whether {@code side} has replaced the source of {@code copy} by text that has much of it. */
+        private boolean revisesText(Side side, Copy copy) {
+            return listCopies(side, copy.start(), copy.end()).stream()
+                    .anyMatch(own -> !own.isMoved() && 2 * (own.end() - own.start()) > copy.end() - copy.start());
         }
 
         /** Returns whether {@code side} has the text of the other side's {@code copy} in its passage too. */

@@ -17,6 +17,9 @@ final class OpenPeriods {
     /** A longer passage is not copied, and is assumed to be the marked text. */
     private static final int MAX_TEXT_LENGTH = 64;
 
+    /** The limit for the first period, which identifies the conflict as it was marked. */
+    private static final int MAX_FIRST_TEXT_LENGTH = 256;
+
     /** Allows one entry to load about 16 earlier versions. */
     private static final int LOAD_COST = 250_000;
 
@@ -38,7 +41,7 @@ final class OpenPeriods {
                 firstSeq,
                 entry.seq - 1,
                 entry.user,
-                text.length() > MAX_TEXT_LENGTH ? "" : text,
+                text.length() > (periods.isEmpty() ? MAX_FIRST_TEXT_LENGTH : MAX_TEXT_LENGTH) ? "" : text,
                 PassageSearch.readRange(base, Math.max(0, start - CONTEXT_LENGTH), start),
                 PassageSearch.readRange(base, end, Math.min(base.length(), end + CONTEXT_LENGTH))));
         if (periods.size() > MAX_PERIOD_COUNT) {
@@ -78,16 +81,37 @@ final class OpenPeriods {
                     return match;
                 }
             }
-            return null;
+            return findRestoredPassage(entry, markedText);
         } catch (CostMeter.TooCostlyException exception) {
             return null;
         }
     }
 
+    /** Returns the only inserted occurrence of the passage, also within a word, if {@code entry} restores a version that had it. */
+    private @Nullable Match findRestoredPassage(EntryChanges entry, String markedText) {
+        String text = periods.stream()
+                .filter(period -> period.containsSeq(entry.restoredSeq) && !isHidden(entry, period.lastSeq()))
+                .map(period -> period.text().isEmpty() ? markedText : period.text())
+                .findFirst()
+                .orElse("");
+        if (text.isBlank() || !entry.mayInsertText(text)) {
+            return null;
+        }
+        var starts = new IntSummaryStatistics();
+        for (TextChange insert : entry.inserts) {
+            TextSearch.visitMatches(insert.text(), text, entry.periodMeter, index -> {
+                starts.accept(entry.getResultIndex(insert) + index);
+                return starts.getCount() < 2;
+            });
+        }
+        return starts.getCount() == 1 ? new Match(starts.getMin(), starts.getMin() + text.length(), false, 0) : null;
+    }
+
     private @Nullable Match findText(EntryChanges entry, Period period, String text) {
         CostMeter meter = entry.periodMeter;
+        boolean mayInsertText = entry.mayInsertText(text);
         for (TextChange insert : entry.inserts) {
-            if (!TextSearch.containsText(insert.text(), text, meter)
+            if (!(mayInsertText && TextSearch.containsText(insert.text(), text, meter))
                     && !TextSearch.containsText(text, insert.text(), meter)) {
                 continue;
             } else if (isHidden(entry, period.lastSeq())) {

@@ -38,9 +38,10 @@ public final class OriginalChecker {
     /**
      * The marks are each in the version after their batch. An original that fails verification is ignored.
      *
+     * @param undoMarks the ended marks of each {@link SharedDeletion}, which have their own quota
      * @param deadlineMillis see {@link WordComparison#getDeadlineMillis}
      */
-    public record Result(List<StoredMark> marks, int ignoredCount, long deadlineMillis) {}
+    public record Result(List<StoredMark> marks, List<StoredMark> undoMarks, int ignoredCount, long deadlineMillis) {}
 
     private final BaseVersions bases = new BaseVersions();
 
@@ -58,6 +59,7 @@ public final class OriginalChecker {
     public Result checkOriginals(DocumentReader reader, PendingCheck check, long idSeed, CostMeter meter) {
         var random = new SplittableRandom(idSeed);
         List<StoredMark> marks = new ArrayList<>();
+        List<StoredMark> undoMarks = new ArrayList<>();
         int ignoredCount = 0;
         long deadlineMillis = 0;
         try {
@@ -109,6 +111,11 @@ public final class OriginalChecker {
                                 isProvisional,
                                 countWordingBytes(marks)));
                     }
+                    marks.addAll(comparison.listLaterMarks(() -> createId(random)));
+                    comparison.getSharedDeletions().stream()
+                            .limit(SharedDeletion.MAX_COUNT - undoMarks.size())
+                            .forEach(deletion -> undoMarks.add(
+                                    deletion.createMark(SharedDeletion.createId(random), batch.lastSeq())));
                     deadlineMillis = Math.max(deadlineMillis, comparison.getDeadlineMillis());
                 }
                 if (batch != null
@@ -131,13 +138,16 @@ public final class OriginalChecker {
                             formats.listRanges(), batch, marks.subList(earlierMarkCount, marks.size()), random));
                     formats.findCutSeqs(reader, batch)
                             .forEach((text, cutSeq) -> marks.add(createCutMark(createId(random), batch, text, cutSeq)));
+                    formats.findShortCuts(reader, batch)
+                            .forEach(cut -> marks.add(cut.createMark(
+                                    createId(random), List.of(batch.client().user()), batch.lastSeq())));
                 }
                 meter.releaseBytes(meter.getByteCount() - heldBytes);
             }
         } catch (CostMeter.TooCostlyException exception) {
             marks.add(createUncheckedMark(check, random.nextLong()));
         }
-        return new Result(marks, ignoredCount, deadlineMillis);
+        return new Result(marks, undoMarks, ignoredCount, deadlineMillis);
     }
 
     private List<Range> findWrongLines(DocumentReader reader, Batch batch, CostMeter meter) {

@@ -21,17 +21,20 @@ record Passage(int start, int end, List<WordChange> changes) {
         List<Passage> passages = new ArrayList<>();
         for (int index = 0; index < changes.size(); ) {
             int firstIndex = index;
-            int end = changes.get(index++).end();
-            while (index < changes.size()
-                    && !hasSeparator(base, end, changes.get(index).start())) {
-                end = Math.max(end, changes.get(index++).end());
+            WordChange last = changes.get(index++);
+            for (; index < changes.size() && !hasSeparator(base, last, changes.get(index)); index++) {
+                last = changes.get(index).end() >= last.end() ? changes.get(index) : last;
             }
-            passages.add(new Passage(changes.get(firstIndex).start(), end, changes.subList(firstIndex, index)));
+            passages.add(new Passage(changes.get(firstIndex).start(), last.end(), changes.subList(firstIndex, index)));
         }
         return passages;
     }
 
-    private static boolean hasSeparator(DocumentText base, int afterIndex, int beforeIndex) {
+    /** The digit groups of a number are one word. */
+    private static boolean hasSeparator(DocumentText base, WordChange earlier, WordChange later) {
+        int afterIndex = earlier.findNumberEnd(base, later.start());
+        int beforeIndex =
+                afterIndex < later.start() ? DigitGroups.skipGroups(base, later.start(), afterIndex) : afterIndex;
         for (int index = afterIndex; index < beforeIndex; index++) {
             if (base.charAt(index) == '\n' || Character.isLetterOrDigit(Character.codePointAt(base, index))) {
                 return true;
@@ -57,6 +60,11 @@ record Passage(int start, int end, List<WordChange> changes) {
 
     boolean hasOnlyInserts() {
         return changes.stream().flatMap(change -> change.parts().stream()).allMatch(TextChange::isInsert);
+    }
+
+    /** Returns whether one of the changes only inserts. */
+    boolean hasInsert() {
+        return changes.stream().flatMap(change -> change.parts().stream()).anyMatch(TextChange::isInsert);
     }
 
     /** Returns whether {@code side} has a character of the base that {@code other} deleted. */

@@ -77,9 +77,9 @@ final class PassageHistory {
                             change,
                             entry.user(),
                             batch.client().isAuthorOf(entry));
-                    if (!change.isInsert()) {
+                    if (!change.isInsert() && seq <= history.firstDeletionSeq) {
                         history.earlyUserCount = Math.min(history.earlyUserCount, history.users.size());
-                        history.firstDeletionSeq = Math.min(history.firstDeletionSeq, seq);
+                        history.firstDeletionSeq = seq;
                     }
                     start = Math.min(start, change.start());
                     end = Math.max(end, change.end());

@@ -72,7 +72,20 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         int deletedLength = change.end() - change.start();
         if (text != null && deletedLength == length) {
             return new CutPassage(
-                    entry.user, entry.seq - 1, isOpen, text, length, "", "", 0, 1, -1, deletedLength, List.of());
+                    entry.user,
+                    entry.seq - 1,
+                    isOpen,
+                    text,
+                    length,
+                    "",
+                    "",
+                    0,
+                    1,
+                    -1,
+                    deletedLength,
+                    List.of(),
+                    0,
+                    false);
         }
         DocumentText base = entry.readBase();
         String key = text == null ? readRange(base, start, start + Math.min(length, PREFIX_LENGTH)) : text;
@@ -94,7 +107,11 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 0,
                 -1,
                 deletedLength,
-                text == null ? readSamples(base, start, end) : List.of());
+                text == null ? readSamples(base, start, end) : List.of(),
+                text == null && deletedLength <= Schema.MAX_EDIT_INSERTED_LENGTH
+                        ? entry.computeHash(entry.readDeletedText(change))
+                        : 0,
+                false);
         try {
             return deletedLength > Schema.MAX_EDIT_INSERTED_LENGTH
                     ? uncounted
@@ -107,7 +124,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
 
     /** Describes a passage whose context is not known. Any paste with {@code text} as whole words has it. */
     static CutPassage describeText(String text, long baseSeq) {
-        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1, 0, List.of());
+        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1, 0, List.of(), 0, false);
     }
 
     /**
@@ -118,6 +135,9 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
      */
     @Nullable
     Match findText(String text, int oldIndex, boolean isRevision) {
+        if (!entry.mayInsertText(text)) {
+            return null;
+        }
         Match best = null;
         boolean isInPlace = false;
         for (TextChange insert : entry.inserts) {
@@ -192,7 +212,9 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 totals.count,
                 totals.otherContextLength,
                 cut.deletedLength(),
-                cut.samples());
+                cut.samples(),
+                cut.deletedTextHash(),
+                false);
     }
 
     private @Nullable Match findInInsert(TextChange insert, String text, boolean isRevision) {

@@ -6,17 +6,19 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.conflict.EntryContexts.Context;
+import dev.lattice.sequencer.conflict.WordActivity.Change;
+import dev.lattice.sequencer.conflict.WordActivity.Endpoint;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives from the log alone whether a client may still report a conflict: that is so while several clients have just
- * changed the same or adjacent words. The log does not show what each had seen, so this includes sequential changes.
+ * Derives from the log whether a client may still report a conflict: that is so while several clients have just
+ * changed the same or adjacent words. That includes sequential changes, unless their {@link EntryContexts} are known.
  *
  * <p>Both times are on the clock of the entries, which need not be this node's.
  */
@@ -30,14 +32,10 @@ public final class RecentCollisions {
     /** Includes the entries that the oldest reportable edit can have missed without being late. */
     private static final long WINDOW_MILLIS = REPORT_TIMEOUT_MILLIS + 2000;
 
-    private static final int MAX_GAP_LENGTH = 32;
     private static final int BYTES_PER_ENTRY = 256;
 
     /** Bounds the work of {@link #mayExpectReport}. The window of 300 typists has 18,000. */
     private static final int MAX_RETAINED_ENDPOINT_COUNT = 40_000;
-
-    /** The start or the end of a change. */
-    private record Endpoint(int index, ClientKey client, long timeMillis) {}
 
     /** Consecutive entries, with their endpoints in the version after them. */
     private record Segment(Delta delta, List<Endpoint> endpoints) {}
@@ -56,13 +54,17 @@ public final class RecentCollisions {
 
     /** Scans the entries through {@code headSeq}, whose content is {@code head} if that is in memory. Blocks. */
     public static RecentCollisions scanLog(
-            DocumentReader reader, long headSeq, @Nullable Document head, CostMeter meter) {
+            DocumentReader reader,
+            long headSeq,
+            @Nullable Document head,
+            LongFunction<Context> contexts,
+            CostMeter meter) {
         if (headSeq <= FIRST_EDIT_SEQ) {
             return new RecentCollisions(0, 0, null);
         }
         long headTimeMillis = readTimeMillis(reader, headSeq);
         try {
-            List<Segment> entries = readWindow(reader, headSeq, headTimeMillis, meter);
+            List<Segment> entries = readWindow(reader, headSeq, headTimeMillis, contexts, meter);
             List<Endpoint> endpoints = joinSegments(entries, meter).endpoints();
             long deadlineMillis = countClients(entries) > 1
                     ? findDeadlineMillis(
@@ -86,16 +88,21 @@ public final class RecentCollisions {
 
     /**
      * Returns whether a report may be due after {@code nowMillis}, once the small entries of {@code tail} follow the scanned
-     * ones and result in {@code head}. Does not block.
+     * ones and result in {@code head}, which is version {@code headSeq}. Does not block.
      */
-    public boolean mayExpectReport(List<Entry> tail, Document head, long nowMillis) {
+    public boolean mayExpectReport(
+            List<Entry> tail, long headSeq, Document head, LongFunction<Context> contexts, long nowMillis) {
         if (endpoints == null) {
             return true;
         }
         var meter = new CostMeter(Job.createUnmetered(Job.NO_USER));
-        Segment later = joinSegments(
-                tail.stream().map(entry -> createSegment(entry, meter)).toList(), meter);
-        Segment joined = joinSegments(List.of(new Segment(Delta.EMPTY, endpoints), later), meter);
+        List<Segment> later = new ArrayList<>();
+        long seq = headSeq - tail.size();
+        for (Entry entry : tail) {
+            seq++;
+            later.add(createSegment(seq, entry, contexts.apply(seq), meter));
+        }
+        Segment joined = joinSegments(List.of(new Segment(Delta.EMPTY, endpoints), joinSegments(later, meter)), meter);
         return findDeadlineMillis(joined.endpoints(), new DocumentText(head, meter)) > nowMillis;
     }
 
@@ -114,7 +121,8 @@ public final class RecentCollisions {
         return Math.abs(headTimeMillis - timeMillis) <= WINDOW_MILLIS;
     }
 
-    private static List<Segment> readWindow(DocumentReader reader, long headSeq, long headTimeMillis, CostMeter meter) {
+    private static List<Segment> readWindow(
+            DocumentReader reader, long headSeq, long headTimeMillis, LongFunction<Context> contexts, CostMeter meter) {
         long entryCount = 1;
         while (headSeq - entryCount > 1 && isInWindow(readTimeMillis(reader, headSeq - entryCount), headTimeMillis)) {
             entryCount *= 2;
@@ -122,14 +130,14 @@ public final class RecentCollisions {
         List<Segment> entries = new ArrayList<>();
         reader.visitEntries(Math.max(1, headSeq - entryCount), headSeq, (seq, entry) -> {
             if (!entries.isEmpty() || isInWindow(entry.timeMillis(), headTimeMillis)) {
-                entries.add(createSegment(entry, meter));
+                entries.add(createSegment(seq, entry, contexts.apply(seq), meter));
             }
             return true;
         });
         return entries;
     }
 
-    private static Segment createSegment(Entry entry, CostMeter meter) {
+    private static Segment createSegment(long seq, Entry entry, Context context, CostMeter meter) {
         meter.addCost(entry.delta().length);
         Delta delta = DeltaCodec.decode(entry.delta());
         // The delta, its compositions, and two copies of up to two endpoints for each component.
@@ -137,10 +145,13 @@ public final class RecentCollisions {
         var client = new ClientKey(entry.user(), entry.clientId());
         List<Endpoint> endpoints = new ArrayList<>(2);
         int offset = 0;
-        for (TextChange change : TextChange.listChanges(delta)) {
-            endpoints.add(new Endpoint(change.start() + offset, client, entry.timeMillis()));
-            offset += change.getLengthChange();
-            endpoints.add(new Endpoint(change.end() + offset, client, entry.timeMillis()));
+        for (TextChange edit : TextChange.listChanges(delta)) {
+            boolean isBackspace = edit.getLengthChange() == -1 && edit.text().isEmpty();
+            var change = new Change(client, seq, entry.timeMillis(), !edit.isInsert() && !isBackspace, context);
+            endpoints.add(new Endpoint(edit.start() + offset, isBackspace, change));
+            offset += edit.getLengthChange();
+            endpoints.add(new Endpoint(
+                    edit.end() + offset, isBackspace || !edit.text().isEmpty(), change));
         }
         return new Segment(delta, endpoints);
     }
@@ -148,7 +159,7 @@ public final class RecentCollisions {
     private static long countClients(List<Segment> segments) {
         return segments.stream()
                 .flatMap(segment -> segment.endpoints().stream().limit(1))
-                .map(Endpoint::client)
+                .map(endpoint -> endpoint.change().client())
                 .distinct()
                 .count();
     }
@@ -164,51 +175,14 @@ public final class RecentCollisions {
         IndexMap indexes = IndexMap.fromDelta(later.delta());
         List<Endpoint> endpoints = new ArrayList<>(later.endpoints());
         for (Endpoint endpoint : earlier.endpoints()) {
-            endpoints.add(new Endpoint(indexes.mapStart(endpoint.index()), endpoint.client(), endpoint.timeMillis()));
+            endpoints.add(endpoint.mapIndex(indexes));
         }
         return new Segment(DeltaCosts.composeDeltas(earlier.delta(), later.delta(), meter), endpoints);
     }
 
     /** Returns when the last report of adjacent {@code endpoints} is due, or 0. Reorders {@code endpoints}. */
     private static long findDeadlineMillis(List<Endpoint> endpoints, DocumentText text) {
-        if (endpoints.isEmpty()) {
-            return 0;
-        }
-        endpoints.sort(Comparator.comparingInt(Endpoint::index));
-        long forwardMillis = scanEndpoints(endpoints, text);
-        Collections.reverse(endpoints);
-        return Math.max(forwardMillis, scanEndpoints(endpoints, text));
-    }
-
-    /** Returns the latest deadline of an endpoint that adjoins one of another client before it in {@code endpoints}, or 0. */
-    private static long scanEndpoints(List<Endpoint> endpoints, DocumentText text) {
-        long deadlineMillis = 0;
-        Endpoint previous = endpoints.get(0);
-        Endpoint other = null;
-        for (Endpoint endpoint : endpoints) {
-            if (!endpoint.client().equals(previous.client())) {
-                other = previous;
-            }
-            if (other != null && areAdjacent(text, other, endpoint)) {
-                deadlineMillis = Math.max(deadlineMillis, endpoint.timeMillis() + REPORT_TIMEOUT_MILLIS);
-            }
-            previous = endpoint;
-        }
-        return deadlineMillis;
-    }
-
-    private static boolean areAdjacent(DocumentText text, Endpoint first, Endpoint second) {
-        int start = Math.min(first.index(), second.index());
-        int end = Math.max(first.index(), second.index());
-        if (end - start > MAX_GAP_LENGTH) {
-            return false;
-        }
-        int spaceCount = 0;
-        for (int index = start; index < end; index++) {
-            if (text.charAt(index) == '\n' || (DocumentText.isSpace(text.charAt(index)) && ++spaceCount > 1)) {
-                return false;
-            }
-        }
-        return true;
+        long collisionMillis = WordActivity.findLastCollisionMillis(endpoints, text);
+        return collisionMillis == 0 ? 0 : collisionMillis + REPORT_TIMEOUT_MILLIS;
     }
 }

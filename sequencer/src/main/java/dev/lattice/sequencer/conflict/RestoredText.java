@@ -26,9 +26,9 @@ record RestoredText(EntryChanges entry, List<TextChange> inserts, boolean isRest
         return new RestoredText(
                 entry,
                 entry.listChangesAt(mark.start, mark.end).stream()
-                        .filter(change -> !change.text().isEmpty())
+                        .filter(change -> !change.text().isEmpty() && mark.mayReopenAt(entry, change))
                         .toList(),
-                entry.restoredSeq < mark.endedSeq);
+                entry.restoredSeq < mark.endedSeq && !SharedDeletion.awaitsUndo(mark.cut));
     }
 
     /** Like {@link #findText} for all inserts of a restore, which brings a moved passage back where it was before. */

@@ -45,9 +45,46 @@ final class Side {
             return !hasInsert() && getText().codePoints().anyMatch(Character::isLetterOrDigit);
         }
 
-        /** Returns whether the text before this change is one word that starts with a digit. */
+        /** Returns whether the text before this change is one word that starts with a digit, or it changes a digit group. */
         boolean changesNumber(DocumentText base) {
-            return start < end && Character.isDigit(base.charAt(start)) && base.findBoundary(start + 1, end) == end;
+            return (start < end && Character.isDigit(base.charAt(start)) && base.findBoundary(start + 1, end) == end)
+                    || DigitGroups.isBetweenGroups(base, start)
+                    || DigitGroups.isBetweenGroups(base, end)
+                    || DigitGroups.isBetweenGroups(side.text, sideStart)
+                    || DigitGroups.isBetweenGroups(side.text, sideEnd);
+        }
+
+        /** Returns false if this change has only letters and spaces outside of any digits, like a wrong key after a number. */
+        boolean mayChangeValue(DocumentText base) {
+            return parts.stream()
+                    .anyMatch(part -> !hasOnlyLettersAndSpaces(part.text())
+                            || !hasOnlyLettersAndSpaces(base.subSequence(part.start(), part.end()))
+                            || (part.start() > 0
+                                    && Character.isDigit(base.charAt(part.start() - 1))
+                                    && Character.isDigit(base.charAt(part.end()))));
+        }
+
+        /** An ideograph may be a numeral or {@link HiddenText}. */
+        private static boolean hasOnlyLettersAndSpaces(String text) {
+            return text.codePoints()
+                    .allMatch(codePoint ->
+                            codePoint == ' ' || (Character.isLetter(codePoint) && !Character.isIdeographic(codePoint)));
+        }
+
+        /** Returns whether this change attaches whole groups to a number of the base. */
+        boolean addsDigitGroup(DocumentText base) {
+            return start == end && changesNumber(base);
+        }
+
+        /** Returns the index in the base after the digit groups that follow this change in its number, up to {@code limit}. */
+        int findNumberEnd(DocumentText base, int limit) {
+            if (limit <= end) {
+                return end;
+            }
+            int offset = sideEnd - end;
+            return Math.max(
+                    DigitGroups.skipGroups(base, end, limit),
+                    DigitGroups.skipGroups(side.text, sideEnd, Math.min(limit + offset, side.text.length())) - offset);
         }
 
         boolean isDeletion() {

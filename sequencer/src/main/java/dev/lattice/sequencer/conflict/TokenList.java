@@ -39,13 +39,11 @@ final class TokenList {
     private static final long FNV_PRIME = 0x100000001b3L;
 
     /** English words that nearly every clause has. No negation, quantifier or modal verb may be added. */
-    private static final Set<Long> FUNCTION_WORD_HASHES = Pattern.compile(" ")
-            .splitAsStream(
-                    "a an and are as at be been by for from in is it its of on or other such that the this to under which with")
-            .flatMap(word -> Stream.of(
-                    word, word.toUpperCase(Locale.ROOT), Character.toUpperCase(word.charAt(0)) + word.substring(1)))
-            .map(word -> computeHash(word, 0, word.length()))
-            .collect(Collectors.toUnmodifiableSet());
+    private static final Set<Long> FUNCTION_WORD_HASHES = hashWords(
+            "a an and are as at be been by for from in is it its of on or other such that the this to under which with");
+
+    /** Words that start with this many equal letters count as forms of one word. */
+    private static final int STEM_LENGTH = 5;
 
     private final DocumentText text;
     private final CostMeter meter;
@@ -152,12 +150,41 @@ final class TokenList {
         return words.get(token) && !isFunctionWord(getHash(token));
     }
 
+    /** Returns the hashes of the stems of the other words in the sentence of {@code token}, in ascending order. */
+    long[] listOtherStemHashes(int token) {
+        Sentence sentence = getSentence(token);
+        meter.addCost((long) COST_PER_TOKEN * sentence.getTokenCount());
+        return IntStream.range(sentence.firstToken(), sentence.endToken())
+                .filter(other -> other != token && words.get(other))
+                .mapToLong(this::computeStemHash)
+                .sorted()
+                .toArray();
+    }
+
     /** Returns the distinct hashes of the words that are no function words, in ascending order. */
     long[] listContentHashes(Sentence sentence) {
         return Arrays.stream(listSortedWordHashes(sentence))
                 .filter(hash -> !isFunctionWord(hash))
                 .distinct()
                 .toArray();
+    }
+
+    private long computeStemHash(int token) {
+        long hash = FNV_OFFSET_BASIS;
+        for (int index = getStart(token); index < Math.min(getEnd(token), getStart(token) + STEM_LENGTH); index++) {
+            hash = (hash ^ Character.toLowerCase(text.charAt(index))) * FNV_PRIME;
+        }
+        return hash;
+    }
+
+    /** Returns the hashes of the space-separated {@code lowercaseWords}, also capitalized and in upper case. */
+    private static Set<Long> hashWords(String lowercaseWords) {
+        return Pattern.compile(" ")
+                .splitAsStream(lowercaseWords)
+                .flatMap(word -> Stream.of(
+                        word, word.toUpperCase(Locale.ROOT), Character.toUpperCase(word.charAt(0)) + word.substring(1)))
+                .map(word -> computeHash(word, 0, word.length()))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private static long computeHash(CharSequence text, int start, int end) {

@@ -131,8 +131,8 @@ final class WordAlignment {
 
     /**
      * Returns the likeliest insert of all the words in {@code [start, end)} of the base that no certain move accounts for.
-     * No comparison can tell a short or a rewritten move from such new text. Function words alone must be a whole insert, or
-     * be in a sentence that resembles theirs.
+     * No comparison can tell a short or a rewritten move from such new text. One function word must be a whole insert, or
+     * its sentence must share another word with theirs.
      */
     Optional<Copy> findPossibleCopy(int start, int end) {
         int first = removed.findToken(start);
@@ -210,23 +210,27 @@ final class WordAlignment {
         if (source.passage().start() == target.passage().start()) {
             return 0;
         }
-        long[] sourceWords = removed.listContentHashes(source);
-        long[] targetWords = inserted.listContentHashes(target);
-        int sharedCount = countSharedWords(sourceWords, targetWords);
         boolean isWholeInsert = target.getTokenCount() <= block.tokenCount() + MAX_ADDED_TOKEN_COUNT;
-        boolean isSimilar = sharedCount >= 2 && 4 * sharedCount >= Math.min(sourceWords.length, targetWords.length);
-        if (!isWholeInsert
-                && !isSimilar
-                && IntStream.rangeClosed(-1, block.tokenCount())
-                        .noneMatch(offset ->
-                                hasEqualToken(block, offset) && removed.isContentWord(block.removedToken() + offset))) {
+        if (!isWholeInsert && isIsolatedFunctionWord(block)) {
             return 0;
         }
         return 1
-                + sharedCount
+                + countSharedWords(removed.listContentHashes(source), inserted.listContentHashes(target))
                 + (isWholeInsert ? 1 : 0)
                 + (hasEqualToken(block, -1) ? 1 : 0)
                 + (hasEqualToken(block, block.tokenCount()) ? 1 : 0);
+    }
+
+    /** Returns whether {@code block} is one function word without an equal neighbor, in sentences that share no other stem. */
+    private boolean isIsolatedFunctionWord(Block block) {
+        return block.tokenCount() == 1
+                && !removed.isContentWord(block.removedToken())
+                && !hasEqualToken(block, -1)
+                && !hasEqualToken(block, 1)
+                && countSharedWords(
+                                removed.listOtherStemHashes(block.removedToken()),
+                                inserted.listOtherStemHashes(block.insertedToken()))
+                        == 0;
     }
 
     private boolean hasEqualToken(Block block, int offset) {

@@ -2,22 +2,26 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.Conflict;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.Side.WordChange;
 import dev.lattice.sequencer.conflict.WordAlignment.Copy;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.StoredMark;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +109,12 @@ final class WordComparison {
     private final Set<Integer> markedStarts = new HashSet<>();
 
     private final List<Finding> findings = new ArrayList<>();
+    private final Set<SharedDeletion> sharedDeletions = new LinkedHashSet<>();
     private DocumentText merged;
     private @Nullable BaseCarets carets;
     private long deadlineMillis;
+    private List<JunctionTracker.FusedWord> fusedWords = List.of();
+    private List<JunctionTracker.FusedCut> fusedCuts = List.of();
 
     /** {@code isRestricted} tells that the batch's user may not be permitted to read {@code baseContent}. */
     WordComparison(Batch batch, Document baseContent, boolean isRestricted, CostMeter meter) {
@@ -141,6 +148,34 @@ final class WordComparison {
     /** Returns the entry time until which a further entry can withdraw one of the findings, or 0. */
     long getDeadlineMillis() {
         return deadlineMillis;
+    }
+
+    /** Returns, after {@link #findConflicts}, the marks that are in later versions than its findings. */
+    List<StoredMark> listLaterMarks(LongSupplier idSupplier) {
+        List<StoredMark> marks = new ArrayList<>();
+        for (JunctionTracker.FusedWord word : fusedWords) {
+            marks.add(StoredMark.withoutText(new Conflict(
+                    idSupplier.getAsLong(),
+                    word.seq(),
+                    word.start(),
+                    word.end(),
+                    listUsers(word.passageStart()),
+                    List.of())));
+        }
+        for (JunctionTracker.FusedCut cut : fusedCuts) {
+            marks.add(
+                    cut.deletion().createMark(idSupplier.getAsLong(), listUsers(cut.passageStart()), batch.lastSeq()));
+        }
+        return marks;
+    }
+
+    private List<String> listUsers(int passageStart) {
+        return List.copyOf(Objects.requireNonNull(histories.get(passageStart)).users);
+    }
+
+    /** Call it after {@link #findConflicts}. */
+    Set<SharedDeletion> getSharedDeletions() {
+        return sharedDeletions;
     }
 
     /** Of a batch that {@code isTimely}, only words that both sides changed are compared. Its other words may be half typed. */
@@ -177,18 +212,26 @@ final class WordComparison {
     /** Returns those of {@code shared} in which the keystrokes that are logged by now have not separated the two sides. */
     private List<Passage> selectCollisions(DocumentReader reader, List<Passage> shared) {
         Set<Integer> starts = new HashSet<>();
-        var tracker = new JunctionTracker(merged.getContent(), meter);
+        var tracker = new JunctionTracker(merged, meter);
         for (Passage passage : shared) {
-            List<Junction> junctions = Junction.listJunctions(passage, merged, () -> loadCarets(reader));
-            if (junctions.contains(Junction.PERMANENT)
-                    || (hasSharedNumber(passage) && !isBeingTyped(reader, passage))) {
+            List<Junction> junctions = Junction.listJunctions(passage, mine, base, merged, () -> loadCarets(reader));
+            boolean isPermanent = junctions.contains(Junction.PERMANENT);
+            boolean isNumber = hasSharedNumber(passage)
+                    && !isPermanent
+                    && passage.changes().stream().anyMatch(change -> change.mayChangeValue(base))
+                    && !isBeingTyped(reader, passage);
+            if (isPermanent || isNumber) {
                 starts.add(passage.start());
-            } else {
-                junctions.forEach(junction -> tracker.addJunction(passage, junction));
+            }
+            // The deletion of a wrong digit ends a number's mark, and its retyping needs another.
+            if (!isPermanent && (!isNumber || passage.hasInsert())) {
+                junctions.forEach(junction -> tracker.addJunction(passage, getHistory(passage), junction));
             }
         }
         starts.addAll(tracker.findFusedPassages(reader, batch.lastSeq()));
         deadlineMillis = tracker.getDeadlineMillis();
+        fusedWords = tracker.listFusedWords();
+        fusedCuts = tracker.listFusedCuts();
         return shared.stream()
                 .filter(passage -> starts.contains(passage.start()))
                 .toList();
@@ -199,7 +242,7 @@ final class WordComparison {
         Map<Side, Integer> numberEnds = new HashMap<>();
         for (WordChange change : passage.changes()) {
             if (change.changesNumber(base)) {
-                numberEnds.put(change.side(), change.end());
+                numberEnds.put(change.side(), change.findNumberEnd(base, passage.end()));
                 if (numberEnds.size() > 1 && Collections.min(numberEnds.values()) >= change.start()) {
                     return true;
                 }
@@ -209,11 +252,14 @@ final class WordComparison {
     }
 
     private boolean isBeingTyped(DocumentReader reader, Passage passage) {
-        return passage.hasOnlyInserts()
+        return passage.changes().stream()
+                        .allMatch(change -> change.parts().stream()
+                                .allMatch(part -> part.isInsert()
+                                        || loadCarets(reader).findCorrectedRunStart(part, change.side() == mine) >= 0))
                 && passage.changes().stream()
                         .anyMatch(change -> loadCarets(reader)
-                                        .skipRunsBefore(change.parts().get(0).start())
-                                <= change.start());
+                                        .skipRunsBefore(change.parts().get(0).end())
+                                <= change.start() - (change.addsDigitGroup(base) ? 1 : 0));
     }
 
     private void comparePassage(DocumentReader reader, Passage passage) {
@@ -262,6 +308,7 @@ final class WordComparison {
         deletions.removeIf(
                 overlap -> isRestricted || (isConflict && !overlap.change().isDeletion()));
         awaitPastes(history, deletions);
+        awaitUndos(history, deletions);
         boolean hasDeletedText = passage.keepsDeletedText(mine, theirs);
         findings.subList(firstIndex, findings.size())
                 .replaceAll(finding ->
@@ -273,7 +320,7 @@ final class WordComparison {
             Set<String> users = histories.values().stream()
                     .flatMap(history -> history.users.stream())
                     .collect(Collectors.toSet());
-            carets = new BaseCarets(reader, batch.baseSeq(), users, meter);
+            carets = new BaseCarets(reader, batch.baseSeq(), batch.client(), users, meter);
         }
         return carets;
     }
@@ -315,6 +362,18 @@ final class WordComparison {
                                     : List.of(),
                             false));
                 }
+            }
+        }
+    }
+
+    private void awaitUndos(PassageHistory history, List<Overlap> deletions) {
+        for (Overlap deletion : deletions) {
+            if (sharedDeletions.size() < SharedDeletion.MAX_COUNT) {
+                Overlap overlap = deletion.change().side() == mine ? deletion : deletion.swapSides();
+                meter.addCost((long) overlap.change().parts().size()
+                        + overlap.removal().parts().size());
+                sharedDeletions.addAll(
+                        SharedDeletion.listDeletions(base, overlap.change(), overlap.removal(), history));
             }
         }
     }
@@ -425,7 +484,10 @@ final class WordComparison {
         int end = after.length();
         int offset = before.length() - after.length();
         for (int next = after.lastIndexOf('\n', end - 2) + 1;
-                next > start && before.regionMatches(next + offset, after, next, end - next);
+                next > start
+                        && before.regionMatches(next + offset, after, next, end - next)
+                        // The second half of a line that was split is a change too.
+                        && unmaskedBase.isLineStart(passage.start() + next + offset);
                 next = after.lastIndexOf('\n', next - 2) + 1) {
             end = next;
         }

@@ -319,13 +319,16 @@ final class DocumentSequencer {
             provenance.appendRecords(submission, client, accepted.delta());
             Originals originals =
                     provisionalOriginals.selectOriginals(submission, client, accepted, loop.getNanoTime());
-            log.appendRecord(new LogRecord.Edit(
-                    log.getDocumentId(),
-                    seq,
-                    accepted.entry(),
-                    accepted.delta().getSchemaVersion(),
-                    provenance.addFormatOriginal(originals, submission, accepted.bridge(), accepted.delta())));
-            if (announcesReport(submission)) {
+            log.appendEdit(
+                    new LogRecord.Edit(
+                            log.getDocumentId(),
+                            seq,
+                            accepted.entry(),
+                            accepted.delta().getSchemaVersion(),
+                            provenance.addFormatOriginal(originals, submission, accepted.bridge(), accepted.delta())),
+                    submission.rebaseCount() == 0 ? submission.baseSeq() : 0);
+            boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
+            if (!isOnlyAuthor && Announcement.isPrefixOf(submission.originals())) {
                 log.recordAnnouncement();
             }
             content = accepted.content();
@@ -339,19 +342,15 @@ final class DocumentSequencer {
             onGrowth.run();
             queue.releaseSubmission(submission).onAppended(seq);
         } else if (result instanceof EditPreparation.Invalid invalid) {
-            closeClient(submission, client, invalid.rejection());
+            if (invalid.rejection().code() == ErrorCode.SEQ_MISMATCH
+                    && !submission.listener().rejectsRepeatedText()) {
+                refuseEdit(submission, Submission.Refusal.REPEATED_TEXT);
+            } else {
+                closeClient(submission, client, invalid.rejection());
+            }
         } else {
             handleLateEdit(submission, client);
         }
-    }
-
-    /** At feature level 3, clients store marks, but neither they nor the gateways announce them. */
-    private boolean announcesReport(Submission submission) {
-        return Announcement.isPrefixOf(submission.originals())
-                || (!provisionalOriginals.isEnabled()
-                        && clusterLevel.isEnabled(Feature.CONFLICT_CHECKS)
-                        && submission.pipelined()
-                        && Announcement.mayContainUndo(submission.delta(), submission.continuation()));
     }
 
     private void appendFormatCost(EditPreparation.Accepted accepted) {

@@ -5,6 +5,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.PendingEdit;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
@@ -64,7 +65,7 @@ record EditPreparation(
         try {
             Delta edit = Edits.decodeEdit(submission.delta());
             long sizeCost = estimateSizeCost(edit);
-            long transformCost = estimateTransformCost(edit);
+            long transformCost = estimateTransformCost(edit) * (submission.leadingDelta() == null ? 1 : 2);
             if (sizeCost + transformCost > maxCost) {
                 return new TooCostly();
             }
@@ -80,17 +81,33 @@ record EditPreparation(
         }
     }
 
-    private Accepted transformAndApply(Delta edit, long cost) {
+    private Result transformAndApply(Delta edit, long cost) {
         var pendingEdit = new PendingEdit(recentEntries.getHeadSeq() + 1, edit, submission.continuation());
         Bridge newBridge = bridge == null
                 ? new Bridge(submission.baseSeq(), List.of(pendingEdit))
                 : bridge.addEdit(submission.baseSeq(), pendingEdit, recentEntries);
         Delta delta = newBridge.transformToHead(recentEntries);
+        if (repeatsText(delta)) {
+            return new Invalid(new ClientRecord.Rejection(
+                    ErrorCode.SEQ_MISMATCH,
+                    "Another edit has saved the same text at the same index since baseSeq; review the document again"));
+        }
         content.apply(delta);
         ClientKey client = submission.client();
         var entry = new Entry(
                 client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
         return new Accepted(delta, entry.toBytes(), content, newBridge, cost);
+    }
+
+    private boolean repeatsText(Delta transformed) {
+        byte[] leadingDelta = submission.leadingDelta();
+        long headSeq = recentEntries.getHeadSeq();
+        if (leadingDelta == null || (submission.rebaseCount() == 0 && submission.baseSeq() == headSeq)) {
+            return false;
+        }
+        var leadingEdit = new PendingEdit(headSeq + 1, DeltaCodec.decode(leadingDelta), true);
+        Delta leading = new Bridge(submission.baseSeq(), List.of(leadingEdit)).transformToHead(recentEntries);
+        return RepeatedText.hasRepeatedInsert(transformed, leading, content);
     }
 
     private long estimateTransformCost(Delta edit) {

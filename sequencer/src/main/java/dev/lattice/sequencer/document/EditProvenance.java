@@ -45,7 +45,7 @@ final class EditProvenance {
 
     /**
      * Returns {@code originals}, preceded by that of {@code bridge} if a format and a replacement may have collided. No client
-     * reports that for a timely edit, and the check repairs it if the replacement is a choice of wording.
+     * reports that for a timely edit, and the check marks the text that lacks the format.
      */
     Originals addFormatOriginal(Originals originals, Submission submission, Bridge bridge, Delta transformed) {
         boolean followsFormat = submission.baseSeq() < lastFormatSeq;

@@ -105,9 +105,13 @@ final class LateEditRebaser {
         if (submission.isRestore() && containsRestore(reader, submission.baseSeq(), lastSeq)) {
             return new Result(null, Submission.Refusal.CONCURRENT_RESTORE);
         }
+        byte[] leadingDelta = submission.leadingDelta() == null
+                ? null
+                : Edits.rebaseEdit(reader, submission.leadingDelta(), true, submission.baseSeq(), lastSeq, maxCost)
+                        .orElse(null);
         return Edits.rebaseEdit(
                         reader, submission.delta(), submission.continuation(), submission.baseSeq(), lastSeq, maxCost)
-                .map(delta -> new Result(submission.withBase(lastSeq, delta, addsOriginal), null))
+                .map(delta -> new Result(submission.withBase(lastSeq, delta, leadingDelta, addsOriginal), null))
                 .orElse(new Result(null, Submission.Refusal.BASE_TOO_OLD));
     }
 

@@ -5,6 +5,7 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.sequencer.conflict.DigitGroups;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -83,12 +84,21 @@ final class ProvisionalOriginals {
                 length < NEAR_DISTANCE && index >= 0 && index < content.getLength();
                 index += step) {
             char unit = content.getCharAt(index);
-            if (Character.isWhitespace(unit) || Character.isIdeographic(unit)) {
+            if ((Character.isWhitespace(unit) && !isBetweenDigits(content, index))
+                    || (Character.isIdeographic(unit) && !DigitGroups.isIdeographicNumeral(unit))) {
                 break;
             }
             length++;
         }
         return length;
+    }
+
+    /** A space there may separate the digit groups of one number. */
+    private static boolean isBetweenDigits(Document content, int index) {
+        return index > 0
+                && index + 1 < content.getLength()
+                && Character.isDigit(content.getCharAt(index - 1))
+                && Character.isDigit(content.getCharAt(index + 1));
     }
 
     private void recordTime(long seq, long nowNanos) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * An edit that a client sent.
  *
  * @param delta encoded and not yet validated
+ * @param leadingDelta null, unless {@link RepeatedText} is refused: then {@code delta}, but rebased as a continuation
  * @param continuation whether its inserts precede logged inserts at the same index
  * @param pipelined whether the delta may follow edits of its client that are logged after {@code baseSeq}
  */
@@ -25,6 +26,7 @@ public record Submission(
         long clientSeq,
         long baseSeq,
         byte[] delta,
+        byte @Nullable [] leadingDelta,
         boolean continuation,
         boolean pipelined,
         Originals originals,
@@ -40,11 +42,17 @@ public record Submission(
             boolean pipelined,
             Originals originals,
             Listener listener) {
-        this(client, clientSeq, baseSeq, delta, continuation, pipelined, originals, 0, listener);
+        this(client, clientSeq, baseSeq, delta, null, continuation, pipelined, originals, 0, listener);
+    }
+
+    /** Returns this new request, to be rejected if it would save {@link RepeatedText}. */
+    public Submission withRepetitionCheck() {
+        return new Submission(
+                client, clientSeq, baseSeq, delta, delta, continuation, pipelined, originals, 0, listener);
     }
 
     /** Returns this edit after a rebase to {@code newBaseSeq}. A stream's edit is late then, so it may get a provisional original. */
-    Submission withBase(long newBaseSeq, byte[] newDelta, boolean addsOriginal) {
+    Submission withBase(long newBaseSeq, byte[] newDelta, byte @Nullable [] newLeadingDelta, boolean addsOriginal) {
         // An invalid edit comes back as the same array.
         Originals newOriginals = addsOriginal && pipelined && rebaseCount == 0 && newDelta != delta
                 ? originals.withProvisional(new Original(
@@ -55,6 +63,7 @@ public record Submission(
                 clientSeq,
                 newBaseSeq,
                 newDelta,
+                newLeadingDelta,
                 continuation,
                 pipelined,
                 newOriginals,
@@ -70,7 +79,8 @@ public record Submission(
     }
 
     long getByteCount() {
-        return (long) delta.length + originals.encoded().length;
+        long leadingBytes = leadingDelta == null || leadingDelta == delta ? 0 : leadingDelta.length;
+        return leadingBytes + delta.length + originals.encoded().length;
     }
 
     boolean isSmall() {
@@ -91,7 +101,9 @@ public record Submission(
         /** {@code baseSeq} is too far behind to transform the edit without delaying others. */
         BASE_TOO_OLD,
         /** The edit restores a version, and another restore follows {@code baseSeq}. Both would insert the same text. */
-        CONCURRENT_RESTORE
+        CONCURRENT_RESTORE,
+        /** The edit would save {@link RepeatedText}, and its listener has yet to decide whether that rejects it. */
+        REPEATED_TEXT
     }
 
     /**
@@ -107,6 +119,11 @@ public record Submission(
         /** Returns the display name to log with the edit, or an empty string. */
         default String getAuthorName() {
             return "";
+        }
+
+        /** Returns whether {@link RepeatedText} rejects the edit, which closes its client ID. */
+        default boolean rejectsRepeatedText() {
+            return false;
         }
 
         /** Not an outcome: the edit is being transformed through stored history. Run {@code onDisconnect} if its sender leaves. */

@@ -119,6 +119,11 @@ final class Attribution {
         return spans.listSpans();
     }
 
+    /** Returns {@link #listSpans} with each copy of a character credited to the user who inserted it. */
+    List<Span> listCreditedSpans() {
+        return CopyCredits.creditCopies(listSpans(), authors, meter);
+    }
+
     /** Returns spans that cover the first version, whose {@code writer} deleted that text or moved it away. */
     List<Span> listDeleters() {
         for (Span span : spans.listSpans()) {

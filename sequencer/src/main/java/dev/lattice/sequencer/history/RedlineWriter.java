@@ -37,7 +37,7 @@ public final class RedlineWriter {
     private RedlineWriter(VersionComparison comparison, boolean listsFormatUsers) {
         this.listsFormatUsers = listsFormatUsers;
         Attribution attribution = comparison.attributeEdits(authors);
-        List<Span> spans = attribution.listSpans();
+        List<Span> spans = attribution.listCreditedSpans();
         meter = comparison.getMeter();
         // The lists of changes and authors are no larger than the spans from which they are made.
         meter.addBytes(attribution.getSpanBytes());

@@ -7,6 +7,8 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.conflict.Choices;
+import dev.lattice.sequencer.document.RepeatedText;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -29,6 +31,7 @@ final class EditRequest implements Submission.Listener {
     private final Originals originals;
     private final long baseSeq;
     private final byte[] delta;
+    private boolean isChoice;
 
     private EditRequest(
             ServiceContext context, DocumentLog document, DocumentRequest.SubmitEdit request, Responder respond) {
@@ -110,6 +113,7 @@ final class EditRequest implements Submission.Listener {
                 onFailure(Failures.createPermanent(
                         ErrorCode.STALE_BASE_SEQ,
                         "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
+            case REPEATED_TEXT -> submitEditAgain();
             case CONCURRENT_RESTORE ->
                 refuseOnceConfirmed(
                         ErrorCode.SEQ_MISMATCH,
@@ -119,8 +123,11 @@ final class EditRequest implements Submission.Listener {
 
     @Override
     public void onRejected(ClientRecord finalRecord, ClientRecord.Rejection rejection, boolean isCause) {
+        // The caller of a restore chooses no clientId.
+        boolean isRepeatedRestore =
+                rejection.code() == ErrorCode.SEQ_MISMATCH && RestoreClientId.isRestore(client.clientId());
         onFailure(
-                isCause || rejection.code() == ErrorCode.DOCUMENT_FROZEN
+                isCause || isRepeatedRestore || rejection.code() == ErrorCode.DOCUMENT_FROZEN
                         ? Failures.createPermanent(rejection.code(), rejection.message())
                         : Failures.createPermanent(ErrorCode.CLIENT_CLOSED, describeClosure(finalRecord, rejection)));
     }
@@ -138,9 +145,35 @@ final class EditRequest implements Submission.Listener {
         respond.accept(failure);
     }
 
+    @Override
+    public boolean rejectsRepeatedText() {
+        return isChoice || RestoreClientId.isRestore(client.clientId());
+    }
+
     private void submitEdit() {
+        // An SDK deletes the second copy of a chosen or restored text, but no sender of a request sees it.
+        submitEdit(RestoreClientId.isRestore(client.clientId())
+                || (document.getCommittedHead().conflicts().hasHadConflicts() && RepeatedText.mayBeChoice(delta)));
+    }
+
+    private void submitEdit(boolean checksRepetition) {
+        var submission = new Submission(client, clientSeq, baseSeq, delta, false, false, originals, this);
         context.activeDocuments()
-                .submitEdit(document, new Submission(client, clientSeq, baseSeq, delta, false, false, originals, this));
+                .submitEdit(document, checksRepetition ? submission.withRepetitionCheck() : submission);
+    }
+
+    /** Only the choice of a wording is rejected for repeated text. Any other edit merges. */
+    private void submitEditAgain() {
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.HISTORY,
+                        reader -> Choices.isChoice(reader, client.user(), originals.firstReadableSeq(), baseSeq, delta),
+                        result -> {
+                            isChoice = result;
+                            submitEdit(isChoice);
+                        },
+                        this::onFailure);
     }
 
     /** A deposed owner's table may lack edits that its successor has logged, or hold some that were lost. */

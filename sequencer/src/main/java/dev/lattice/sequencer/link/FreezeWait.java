@@ -4,8 +4,10 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.sequencer.conflict.EntryContexts;
 import dev.lattice.sequencer.conflict.MarkTable;
 import dev.lattice.sequencer.conflict.RecentCollisions;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -13,13 +15,16 @@ import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays one freeze until the document is known to have no open conflict through its last appended entry: every logged
- * check has run, and no client can still report an announced conflict or one of the {@link RecentCollisions}.
+ * Delays one freeze until the document is known to have no open conflict through its last appended entry, except those that
+ * the request accepts: every logged check has run, and no client can still report an announced conflict or one of the
+ * {@link RecentCollisions}.
  *
  * <p>It delays no edit. Background reads reach only a committed version, so the entries after that, the <em>tail</em>, are
  * examined on the event loop, in the task that appends the freeze.
@@ -32,8 +37,10 @@ final class FreezeWait implements DocumentLog.Listener {
     private final DocumentLog document;
     private final Responder respond;
     private final long requestedSeq;
+    private final Set<Long> acceptedConflictIds;
     private final Runnable finishFreeze;
     private final long deadlineNanos;
+    private final EntryContexts entryContexts;
 
     /** The entries after {@link #scannedSeq}, up to {@link #MAX_TAIL_BYTES}. */
     private final List<Entry> tail = new ArrayList<>();
@@ -47,19 +54,22 @@ final class FreezeWait implements DocumentLog.Listener {
     /** A lower bound of the clock of the entries, less the monotonic clock. */
     private long clockOffsetMillis = Long.MIN_VALUE;
 
-    /**
-     * @param requestedSeq 0 for the latest version
-     * @param finishFreeze appends the freeze, or refuses it if the document has passed {@code requestedSeq}
-     */
+    /** @param finishFreeze appends the freeze, or refuses it if the document has passed the version of {@code request} */
     FreezeWait(
-            ServiceContext context, DocumentLog document, Responder respond, long requestedSeq, Runnable finishFreeze) {
+            ServiceContext context,
+            DocumentLog document,
+            Responder respond,
+            DocumentRequest.Freeze request,
+            Runnable finishFreeze) {
         this.context = context;
         this.document = document;
         this.respond = respond;
-        this.requestedSeq = requestedSeq;
+        requestedSeq = request.seq();
+        acceptedConflictIds = new HashSet<>(request.acceptedConflictIds());
         this.finishFreeze = finishFreeze;
         reportDeadlineNanos = context.loop().getNanoTime();
         deadlineNanos = reportDeadlineNanos + ConflictRequest.CHECK_TIMEOUT_NANOS;
+        entryContexts = new EntryContexts(document.getAssignedSeq() + 1, reportDeadlineNanos);
     }
 
     void startWaiting() {
@@ -69,9 +79,11 @@ final class FreezeWait implements DocumentLog.Listener {
 
     @Override
     public void onEditAppended(LogRecord.Edit edit) {
+        Entry entry = Entry.readFrom(new ByteReader(edit.entry()));
+        entryContexts.addEntry(entry, document.getLastBaseSeq(), context.loop().getNanoTime());
         tailBytes += edit.entry().length;
         if (tailBytes <= MAX_TAIL_BYTES) {
-            tail.add(Entry.readFrom(new ByteReader(edit.entry())));
+            tail.add(entry);
         }
     }
 
@@ -87,13 +99,16 @@ final class FreezeWait implements DocumentLog.Listener {
     }
 
     private boolean handleMarks(MarkTable table) {
-        if (table.countOpenMarks() == 0) {
+        long openConflictCount = table.listConflicts("").stream()
+                .filter(conflict -> !acceptedConflictIds.contains(conflict.id()))
+                .count();
+        if (openConflictCount == 0) {
             return tryAdvance(!context.conflictWorkers().getWorker(document).expectsMarks() && !mayReopenMark(table));
         }
         failFreeze(Failures.createPermanent(
                 ErrorCode.OPEN_CONFLICTS,
                 "The document has openConflictCount=%d; resolve them, or freeze with ignoreConflicts"
-                        .formatted(table.countOpenMarks())));
+                        .formatted(openConflictCount)));
         return true;
     }
 
@@ -147,7 +162,14 @@ final class FreezeWait implements DocumentLog.Listener {
         }
         Document content = context.activeDocuments().copyContent(document);
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) + clockOffsetMillis;
-        return entries.isEmpty() || (content != null && !collisions.mayExpectReport(entries, content, nowMillis));
+        return entries.isEmpty()
+                || (content != null
+                        && !collisions.mayExpectReport(
+                                entries,
+                                document.getAssignedSeq(),
+                                content,
+                                entryContexts.createSnapshot(),
+                                nowMillis));
     }
 
     /** Returns every appended entry after {@code seq}, or null if the tail lacks one. */
@@ -160,13 +182,14 @@ final class FreezeWait implements DocumentLog.Listener {
     private void scanLog(@Nullable Document content) {
         long startNanos = context.loop().getNanoTime();
         long seq = scannedSeq;
+        var contexts = entryContexts.createSnapshot();
         document.getTasks()
                 .readCommitted(
                         respond.job(),
                         TaskClass.CONTENT,
                         reader -> {
                             var meter = new CostMeter(respond.job());
-                            RecentCollisions result = RecentCollisions.scanLog(reader, seq, content, meter);
+                            RecentCollisions result = RecentCollisions.scanLog(reader, seq, content, contexts, meter);
                             meter.releaseBytes(meter.getByteCount());
                             return result;
                         },

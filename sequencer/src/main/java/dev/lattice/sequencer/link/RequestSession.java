@@ -52,11 +52,19 @@ public final class RequestSession implements LinkListener {
                     .handleRequest(
                             frame.documentId(),
                             keyed.key(),
+                            isRetraction(innerRequest),
                             respond,
                             keyedRespond -> checkRequest(frame.documentId(), innerRequest, keyed.key(), keyedRespond));
         } else {
             checkRequest(frame.documentId(), frame.request(), null, respond);
         }
+    }
+
+    /** A reverted conflict can open again, so a late attempt of this request would end it a second time. */
+    private static boolean isRetraction(DocumentRequest request) {
+        return request instanceof DocumentRequest.IfGeneration conditional
+                ? isRetraction(DocumentRequest.readFrom(new ByteReader(conditional.request())))
+                : request instanceof DocumentRequest.ResolveConflict resolve && resolve.isReverted();
     }
 
     private void checkRequest(String documentId, DocumentRequest request, @Nullable RequestKey key, Responder respond) {

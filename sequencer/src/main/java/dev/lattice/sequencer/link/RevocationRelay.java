@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
@@ -10,12 +11,14 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.RevocationWriter;
+import dev.lattice.sequencer.store.RevocationStore;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,39 +33,54 @@ public final class RevocationRelay {
 
     private final EventLoop loop;
     private final MetadataStore metadata;
+    private final RevocationStore localStore;
     private final RevocationWriter writer;
 
     /** Has its own queue, so that lost revocations use no requester's capacity. */
     private final RevocationWriter repairWriter;
 
     private final NavigableMap<String, Bucket> buckets = new TreeMap<>();
+    private Consumer<OwnerMessage> gatewayBroadcast = message -> {};
     private boolean loaded;
 
-    public RevocationRelay(EventLoop loop, MetadataStore metadata) {
+    public RevocationRelay(EventLoop loop, MetadataStore metadata, RevocationStore localStore) {
         this.loop = loop;
+        this.localStore = localStore;
         this.metadata = metadata;
-        this.writer = new RevocationWriter(loop, metadata);
+        this.writer = new RevocationWriter(loop, metadata, (key, bucket) -> mergeBucket(key, bucket, gatewayBroadcast));
         this.repairWriter = new RevocationWriter(loop, metadata);
     }
 
-    /** Reads the table before it watches, because a watch does not say when it has reported every record. */
     void startWatching(Runnable loadListener, Consumer<OwnerMessage> changeListener) {
+        gatewayBroadcast = changeListener;
+        localStore.loadBuckets(localBuckets -> {
+            localBuckets.forEach((key, bucket) -> buckets.put(
+                    key, new Bucket(bucket, RevocationBucket.computeFingerprint(bucket.listRevocations()))));
+            readAndWatchTable(loadListener, changeListener);
+        });
+    }
+
+    /** Reads the table before it watches, because a watch does not say when it has reported every record. */
+    private void readAndWatchTable(Runnable loadListener, Consumer<OwnerMessage> changeListener) {
         metadata.readTable(MetadataTable.REVOCATIONS, table -> {
             if (table.isEmpty()) {
                 loop.schedule(
-                        TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS), () -> startWatching(loadListener, changeListener));
+                        TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS),
+                        () -> readAndWatchTable(loadListener, changeListener));
                 return;
             }
-            table.get().forEach((key, bucket) -> mergeBucket(key, bucket.value(), message -> {}));
+            var keys = new TreeSet<>(buckets.keySet());
+            keys.addAll(table.get().keySet());
+            keys.forEach(key -> auditBucket(key, table.get(), message -> {}));
             loaded = true;
             loadListener.run();
             metadata.watchTableWithResets(
                     MetadataTable.REVOCATIONS,
                     (key, bucket) -> mergeBucket(key, bucket.value(), changeListener),
-                    () -> metadata.readTable(
+                    key -> metadata.readRecord(
                             MetadataTable.REVOCATIONS,
-                            result -> result.ifPresent(records -> List.copyOf(buckets.keySet())
-                                    .forEach(key -> auditBucket(key, records, changeListener)))));
+                            key,
+                            result -> result.ifPresent(records -> auditBucket(key, records, changeListener))));
             scheduleAudit("", changeListener);
         });
     }
@@ -77,8 +95,26 @@ public final class RevocationRelay {
                 : Optional.empty();
     }
 
-    void storeRevocation(StoredRevocation revocation, Consumer<DocumentResponse> respond) {
-        writer.storeRevocation(revocation, respond);
+    /** Answers {@code Committed} once both the coordinators and this node's disk have {@code revocation}. */
+    public void storeRevocation(StoredRevocation revocation, Consumer<DocumentResponse> respond) {
+        if (!loaded) {
+            // The written bucket would replace the local copy, and a new gateway would take it for the whole table.
+            respond.accept(
+                    RevocationWriter.createFailure(ErrorCode.OVERLOADED, "the sequencer has not read the table"));
+            return;
+        }
+        writer.storeRevocation(revocation, response -> {
+            if (response instanceof DocumentResponse.Committed) {
+                localStore.waitForSync(isDurable -> respond.accept(
+                        isDurable
+                                ? response
+                                : RevocationWriter.createFailure(
+                                        ErrorCode.INTERNAL_ERROR,
+                                        "it is in effect, but the sequencer's disk is full or failing")));
+            } else {
+                respond.accept(response);
+            }
+        });
     }
 
     /** Audits the known buckets in turn, which repeats the reads and writes that have failed after a reset of the watch. */
@@ -117,6 +153,7 @@ public final class RevocationRelay {
         buckets.put(key, new Bucket(merged, fingerprint));
         if (known == null || known.fingerprint() != fingerprint) {
             changeListener.accept(new OwnerMessage.Revocations(revocations));
+            localStore.saveBucket(key, merged);
         }
         return lostRevocations;
     }

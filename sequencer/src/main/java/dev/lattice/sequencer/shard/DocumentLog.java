@@ -64,6 +64,7 @@ public final class DocumentLog {
     private boolean deletionAppended;
     private long lastAppendedIndex;
     private long lastAppendedOriginalSeq;
+    private long lastBaseSeq;
     private long lastExpiryPosition;
     private int uncommittedCount;
     /** Set by the shard at each commit. */
@@ -249,6 +250,17 @@ public final class DocumentLog {
                 listener.onEditAppended(edit);
             }
         }
+    }
+
+    /** Like {@link #appendRecord}. The client sent {@code edit} for version {@code baseSeq}, which is 0 if unknown. */
+    public void appendEdit(LogRecord.Edit edit, long baseSeq) {
+        lastBaseSeq = baseSeq;
+        appendRecord(edit);
+    }
+
+    /** Returns the {@code baseSeq} of the last {@link #appendEdit}. */
+    public long getLastBaseSeq() {
+        return lastBaseSeq;
     }
 
     /** Records that the client of the last appended edit may still send an original or a mark for it. */

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.store;
 
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.storage.KeyValueReader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads one document's marks and pending checks from the store and the records that it may not reflect yet. */
@@ -83,6 +85,22 @@ public final class ConflictReader {
                 return latestMarks.containsKey(mark.conflict().id()) || visitUnlessRemoved.test(mark);
             });
         }
+    }
+
+    /** Visits the choices of the dismissed conflicts, some of them twice. */
+    public void visitDismissedChoices(Consumer<StoredChoices> visitor) {
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.ConflictResolution resolution && resolution.choices() != null) {
+                visitor.accept(resolution.choices());
+            }
+        }
+        store.scanRange(keys.createResolutionKey(0), keys.createResolutionKey(Long.MAX_VALUE), stored -> {
+            ByteReader value = StoredFormat.openValue(stored.value());
+            if (value.hasRemaining()) {
+                visitor.accept(StoredChoices.readFrom(value));
+            }
+            return true;
+        });
     }
 
     /** Returns the first check after entry {@code afterSeq}, through which all checks must be complete or in progress. */

@@ -19,6 +19,8 @@ import java.util.List;
  * @param otherContextLength the most characters of {@code before} and {@code after} that another occurrence had too, or -1
  * @param deletedLength the length of all that was deleted with the passage, or 0 if that is not known
  * @param samples evenly spaced parts of a passage of which {@code text} is only the start
+ * @param deletedTextHash of all that was deleted with a passage that has samples, without its spaces. Otherwise 0
+ * @param isLengthMatched whether an insert of {@code deletedLength} got a mark, which matches the further ones
  */
 public record CutPassage(
         String user,
@@ -32,7 +34,9 @@ public record CutPassage(
         int occurrenceCount,
         int otherContextLength,
         int deletedLength,
-        List<String> samples)
+        List<String> samples,
+        int deletedTextHash,
+        boolean isLengthMatched)
         implements Encodable {
     static CutPassage readFrom(ByteReader reader) {
         return new CutPassage(
@@ -47,7 +51,27 @@ public record CutPassage(
                 reader.readVarint32(),
                 reader.readVarint32() - 1,
                 reader.readVarint32(),
-                reader.readList(ByteReader::readString));
+                reader.readList(ByteReader::readString),
+                reader.readVarint32(),
+                reader.readBoolean());
+    }
+
+    public CutPassage withLengthMatch() {
+        return new CutPassage(
+                user,
+                baseSeq,
+                wasOpen,
+                text,
+                length,
+                before,
+                after,
+                occurrenceIndex,
+                occurrenceCount,
+                otherContextLength,
+                deletedLength,
+                samples,
+                deletedTextHash,
+                true);
     }
 
     public boolean isSamePassage(CutPassage other) {
@@ -76,5 +100,6 @@ public record CutPassage(
         writer.writeString(before).writeString(after);
         writer.writeVarint(occurrenceIndex).writeVarint(occurrenceCount).writeVarint(otherContextLength + 1L);
         writer.writeVarint(deletedLength).writeList(samples, ByteWriter::writeString);
+        writer.writeVarint(deletedTextHash).writeBoolean(isLengthMatched);
     }
 }

@@ -74,10 +74,18 @@ public final class DocumentApplier implements EntryApplier {
 
     @Override
     public void checkValue(KeyValueReader.KeyValue value) {
-        if (value.key()[value.key().length - 1] == DocumentKeys.METADATA
-                && getPartitionPrefix(value.key()).length == value.key().length - 1) {
+        if (isMetadataKey(value.key())) {
             DocumentMetadata.requireUndamaged(value.value());
         }
+    }
+
+    @Override
+    public boolean isTombstone(KeyValueReader.KeyValue value) {
+        return isMetadataKey(value.key()) && DocumentMetadata.isTombstone(value.value());
+    }
+
+    private boolean isMetadataKey(byte[] key) {
+        return key[key.length - 1] == DocumentKeys.METADATA && getPartitionPrefix(key).length == key.length - 1;
     }
 
     /** Each document is a partition. So are a shard's {@link UploadIndex} and {@link RequestOutcomes} together. */
@@ -302,7 +310,9 @@ public final class DocumentApplier implements EntryApplier {
                 batch.delete(keys.createCheckKey(completion.seq()));
             } else if (record instanceof LogRecord.ConflictResolution resolution) {
                 batch.delete(keys.createConflictKey(resolution.conflictId()));
-                batch.put(keys.createResolutionKey(resolution.conflictId()), StoredFormat.encodeValue(writer -> {}));
+                batch.put(
+                        keys.createResolutionKey(resolution.conflictId()),
+                        StoredFormat.encodeValue(resolution::writeChoices));
             } else {
                 head = head.applyRecord(record);
             }

@@ -180,9 +180,11 @@ final class DocumentKeys {
         batch.deleteRange(startKey, startKey(PART + 1).toByteArray());
     }
 
-    /** Deletes every key of the document. */
+    /** Deletes every possible key of the document, so that no part of a lost range remains in it. */
     void deleteAllKeys(WriteBatch batch) {
-        batch.deleteRange(prefix, startKey(0xFF).toByteArray());
+        byte[] endKey = prefix.clone();
+        endKey[endKey.length - 1]++;
+        batch.deleteRange(prefix, endKey);
     }
 
     private ByteWriter startKey(int kind) {

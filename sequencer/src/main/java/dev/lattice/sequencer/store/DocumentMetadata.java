@@ -3,6 +3,7 @@ package dev.lattice.sequencer.store;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,15 @@ record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements
         ByteReader reader = StoredFormat.openValue(value);
         var stored = new DocumentMetadata(DocumentHead.readFrom(reader), SnapshotSchedule.readFrom(reader));
         return stored.head.exists() ? stored : LostMetadata.rebuildIfLost(stored, store, keys);
+    }
+
+    /** Returns false also for a {@code value} that cannot be decoded, such as the damage marker. */
+    static boolean isTombstone(byte[] value) {
+        try {
+            return DocumentHead.readFrom(StoredFormat.openValue(value)).deleted();
+        } catch (MalformedDataException exception) {
+            return false;
+        }
     }
 
     static byte[] createDamageMarker() {

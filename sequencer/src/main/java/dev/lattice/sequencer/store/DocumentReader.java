@@ -219,25 +219,14 @@ public final class DocumentReader {
     /** Like {@link #visitEntries}, but entry 1 may refer to its parts instead of containing them. */
     private void visitStoredEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
         var cursor = new EntryCursor(afterSeq, visitor);
-        long lastStoredSeq = Math.min(lastSeq, findFirstOverlaySeq() - 1);
-        if (afterSeq < lastStoredSeq) {
-            scanChunks(afterSeq, chunk -> {
-                List<Entry> entries = HistoryChunk.decode(chunk.value());
-                storedEntryCount += entries.size();
-                long seq = DocumentKeys.parseSeq(chunk.key()) - entries.size();
-                for (Entry entry : entries) {
-                    if (cursor.needsEntry(++seq, lastStoredSeq)) {
-                        cursor.visitEntry(entry);
-                    }
-                }
-                return cursor.needsEntry(seq + 1, lastStoredSeq);
-            });
-        }
+        visitChunkEntries(cursor, Math.min(lastSeq, findFirstOverlaySeq() - 1));
         for (LogRecord record : overlay) {
             if (record instanceof LogRecord.Numbered numbered && cursor.needsEntry(numbered.seq(), lastSeq)) {
                 cursor.visitEntry(decodeEntry(numbered));
             }
         }
+        // The store's snapshot is newer than the overlay, so readHead may return a seq beyond the overlay's last.
+        visitChunkEntries(cursor, lastSeq);
         if (!cursor.stopped && cursor.visitedSeq < lastSeq) {
             throw new MalformedDataException("Document %s lacks the entry with seq=%d, although lastSeq=%d"
                     .formatted(documentId, cursor.visitedSeq + 1, lastSeq));
@@ -435,6 +424,22 @@ public final class DocumentReader {
         } catch (MalformedDataException | InvalidDeltaException exception) {
             LOGGER.error("Skipping the unreadable snapshot of document={} at seq={}", documentId, seq, exception);
             return null;
+        }
+    }
+
+    private void visitChunkEntries(EntryCursor cursor, long lastStoredSeq) {
+        if (!cursor.stopped && cursor.visitedSeq < lastStoredSeq) {
+            scanChunks(cursor.visitedSeq, chunk -> {
+                List<Entry> entries = HistoryChunk.decode(chunk.value());
+                storedEntryCount += entries.size();
+                long seq = DocumentKeys.parseSeq(chunk.key()) - entries.size();
+                for (Entry entry : entries) {
+                    if (cursor.needsEntry(++seq, lastStoredSeq)) {
+                        cursor.visitEntry(entry);
+                    }
+                }
+                return cursor.needsEntry(seq + 1, lastStoredSeq);
+            });
         }
     }
 

@@ -75,7 +75,9 @@ public sealed interface LogRecord {
             case EditBase.KIND -> new EditBase(documentId, reader.readVarint(), reader.readVarint());
             case FormatCost.KIND -> new FormatCost(documentId, reader.readVarint());
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
-            case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
+            case ConflictResolution.KIND ->
+                new ConflictResolution(
+                        documentId, reader.readVarint(), reader.hasRemaining() ? StoredChoices.readFrom(reader) : null);
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
             case Deletion.KIND -> new Deletion(documentId);
             case Restoration.KIND ->
@@ -321,13 +323,30 @@ public sealed interface LogRecord {
         }
     }
 
-    /** Ends a conflict permanently, so that a report that is still in flight does not open it again. */
-    record ConflictResolution(String documentId, long conflictId) implements LogRecord {
+    /**
+     * Ends a conflict permanently, so that a report that is still in flight does not open it again.
+     *
+     * @param choices null unless a user has dismissed a conflict with wordings, and below feature level 4
+     */
+    record ConflictResolution(
+            String documentId, long conflictId, @Nullable StoredChoices choices) implements LogRecord {
         private static final int KIND = 17;
+
+        public ConflictResolution(String documentId, long conflictId) {
+            this(documentId, conflictId, null);
+        }
 
         @Override
         public byte[] encode() {
-            return startRecord(KIND, documentId, 0).writeVarint(conflictId).toByteArray();
+            ByteWriter writer = startRecord(KIND, documentId, 0).writeVarint(conflictId);
+            writeChoices(writer);
+            return writer.toByteArray();
+        }
+
+        void writeChoices(ByteWriter writer) {
+            if (choices != null) {
+                choices.writeTo(writer);
+            }
         }
     }
 

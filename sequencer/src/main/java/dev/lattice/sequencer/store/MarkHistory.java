@@ -4,7 +4,6 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The versions in which a conflict was open on all of its marked text.
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param markedSeq the last version that had the marked text, unless the current one has it
  * @param twinRemovalSeq the entry that deleted the other copy of a passage that both sides moved, or 0
  * @param periods the ended periods, in order
- * @param cutPart the last part that was deleted from the open passage, until it is pasted
+ * @param cutParts the deleted texts whose paste is a new conflict, the oldest first
  */
 public record MarkHistory(
         long firstSeq,
@@ -22,7 +21,7 @@ public record MarkHistory(
         long markedSeq,
         long twinRemovalSeq,
         List<Period> periods,
-        @Nullable CutPassage cutPart)
+        List<CutPart> cutParts)
         implements Encodable {
     /**
      * The versions from {@code firstSeq} through {@code lastSeq}. The strings are from the last.
@@ -62,7 +61,7 @@ public record MarkHistory(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readList(Period::readFrom),
-                reader.readBoolean() ? CutPassage.readFrom(reader) : null);
+                reader.readList(CutPart::readFrom));
     }
 
     @Override
@@ -72,9 +71,6 @@ public record MarkHistory(
                 .writeVarint(markedSeq)
                 .writeVarint(twinRemovalSeq);
         writer.writeList(periods, (fields, period) -> period.writeTo(fields));
-        writer.writeBoolean(cutPart != null);
-        if (cutPart != null) {
-            cutPart.writeTo(writer);
-        }
+        writer.writeList(cutParts, (fields, part) -> part.writeTo(fields));
     }
 }

@@ -51,7 +51,7 @@ public record StoredMark(
                     isExtended,
                     seq,
                     cut,
-                    new MarkHistory(seq, seq, seq - 1, 0, List.of(), null),
+                    new MarkHistory(seq, seq, seq - 1, 0, List.of(), List.of()),
                     List.of());
         }
 
@@ -98,6 +98,14 @@ public record StoredMark(
         return new StoredMark(conflict, false, true, null, null);
     }
 
+    /** Returns an ended mark at the empty range of {@code conflict}. It has no reader, never opens, and only follows {@code cutParts}. */
+    public static StoredMark fromCutParts(Conflict conflict, long firstSeq, List<CutPart> cutParts) {
+        long seq = conflict.seq();
+        var history = new MarkHistory(firstSeq, seq, seq - 1, 0, List.of(), cutParts);
+        return new StoredMark(
+                conflict, false, false, null, null, new Details(0, false, false, seq, null, history, List.of()));
+    }
+
     /** Returns {@link #details}, or the defaults. */
     public Details getDetails() {
         return details == null ? createDefaultDetails() : details;
@@ -107,7 +115,7 @@ public record StoredMark(
         long seq = conflict.seq();
         // A mark that has a text was stored before, so it may have been open in any earlier version.
         long firstSeq = markedText == null ? seq : 1;
-        var history = new MarkHistory(firstSeq, firstSeq, seq - 1, 0, List.of(), null);
+        var history = new MarkHistory(firstSeq, firstSeq, seq - 1, 0, List.of(), List.of());
         return new Details(DEFAULT_READER_COUNT, false, false, seq, null, history, List.of());
     }
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contracts repeat words and phrases, which must not link unrelated clauses. */
 class CommonPhraseTest {
@@ -66,6 +67,29 @@ class CommonPhraseTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The deltas equal those of a rewrite", withExceptions = AssertionError.class)
+    void marksNoWordInASentenceThatSharesNoOther() {
+        assertThat(BatchScenario.mergeEdits(
+                                "Tax is [not >]included.\nB\n",
+                                "[Tax is not included.\n>]B\n[>Audits must not disrupt production.\n]C\n")
+                        .findMarks())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The deltas equal those of a rewrite", withExceptions = AssertionError.class)
+    void marksNoWordInASentenceThatSharesOnlyModalWords() {
+        String word = " shall";
+        String clause = "The Seller shall promptly repair any defect and not bill all costs.\n";
+
+        assertThat(BatchScenario.mergeEdits(
+                                clause.replace(word, "[" + word + ">]") + "B\n",
+                                "[" + clause + ">]B\n[>Audits shall not occur on any holiday.\n]C\n")
+                        .findMarks())
+                .isEmpty();
+    }
+
+    @Test
     void marksADeletedWordInAWhollyRewrittenSentence() {
         assertThat(BatchScenario.mergeEdits(
                                 "Tax is [not >]included.\nB\n",
@@ -75,13 +99,51 @@ class CommonPhraseTest {
                 .containsExactly("not []");
     }
 
+    @Test
+    @ExpectedToFail(value = "The deltas equal those of a rewrite", withExceptions = AssertionError.class)
+    void marksNoWordInAnUnrelatedSentenceThatSharesAnother() {
+        assertThat(BatchScenario.mergeEdits(
+                                "Tax is [not >]included.\nB\n",
+                                "[Tax is not included.\n>]B\n[>An audit is brief and not public.\n]C\n")
+                        .findMarks())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The deltas equal those of an unrelated sentence", withExceptions = AssertionError.class)
+    void marksADeletedFunctionWordInAWhollyRewrittenSentence() {
+        assertThat(BatchScenario.mergeEdits(
+                                "Pay rent [and >]tax.\nB\n",
+                                "[Pay rent and tax.\n>]B\n[>Lease and duty fall due.\n]C\n")
+                        .findMarks())
+                .hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({
-        "Audits of the Buyer are limited to the premises., 0",
+        "Tax shall [not >]be included., Our prices do not include VAT., not",
+        "Tax shall [not >]be included., Our prices do not cover tax., not",
+        "Tax shall [not >]be included., Our prices shall not cover VAT., not",
+        "Tax is [never >]included., Our prices will never cover VAT., never",
+        "Pay rent [and >]tax in May., Lease and duty fall due in spring., and"
+    })
+    void marksADeletedWordInARewrite(String deletion, String rewrite, String expected) {
+        String sentence = deletion.replace("[", "").replace(">]", "");
+
+        assertThat(BatchScenario.mergeEdits(deletion + "\nB\n", "[" + sentence + "\n>]B\n[>" + rewrite + "\n]C\n")
+                        .findMarks())
+                .map(mark -> mark.text() + BatchScenario.listWordings(mark.conflict()))
+                .containsExactly(expected + " []");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Audits are limited to business hours., 0",
+        "Audits of the Buyer are limited to the premises., 1",
         "Each month the carrier hands over to Acme what it made., 1",
         "Goods go to its plant when the Seller delivers., 1"
     })
-    void marksADeletedFunctionWordOnlyWithANeighborOrInASimilarSentence(String sentence, int expectedCount) {
+    void marksADeletedFunctionWordOnlyInASentenceThatSharesAnother(String sentence, int expectedCount) {
         assertThat(BatchScenario.mergeEdits(
                                 "The Seller delivers the Goods of the Buyer [to >]Acme.\nB\n",
                                 "[The Seller delivers the Goods of the Buyer to Acme.\n>]B\n[>" + sentence + "\n]C\n")

@@ -2,14 +2,18 @@ package dev.lattice.sequencer.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Originals;
+import dev.lattice.sequencer.store.StoredMark;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HiddenTextPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("lattice.conflictSeeds", 3000);
@@ -46,6 +50,42 @@ class HiddenTextPropertyTest {
             markCount += marks.size();
         }
         assertThat(markCount).isGreaterThan(SEED_COUNT / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"https://example.com/right", "https://example.com/wrong"})
+    void marksAReplacedFormatWhateverTheDeletedFormatWas(String guess) {
+        var scenario = new BatchScenario("See offer here.\n");
+        scenario.logBaseEdit("them", createLinkEdit("https://example.com/right"));
+        scenario.addLocalEdit(createLinkEdit(guess));
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("See [offer>annex]"));
+        scenario.logLocalEdit();
+
+        assertThat(DeletedWordPropertyTest.findMarks(scenario, Originals.NO_READABLE_SEQ))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Our price is 4711.", "Our price is 4712."})
+    void marksALaterPasteOfHiddenFormattedTextByItsLength(String pastedText) {
+        var scenario = new BatchScenario("Our price is 4711.\nEnd \n");
+        scenario.addLocalEdit(createLinkEdit("https://example.com/"));
+        scenario.logRemoteEdit("them", Delta.deleteAt(0, pastedText.length()));
+        scenario.logLocalEdit();
+        List<StoredMark> marks = DeletedWordPropertyTest.findMarks(scenario, Originals.NO_READABLE_SEQ);
+        scenario.logReadAccess("them", 1);
+        scenario.logRemoteEdit("them", Delta.insertAt(5, pastedText));
+        scenario.logReadAccess("admin", 1);
+        scenario.logRemoteEdit("admin", Delta.insertAt(0, pastedText));
+
+        var table = new MarkTable();
+        table.updateMarks(scenario.createReader(), 5, marks, List.of());
+
+        assertThat(table.listConflicts("")).map(Conflict::start).containsExactly(5 + pastedText.length());
+    }
+
+    private static Delta createLinkEdit(String link) {
+        return Delta.builder().retain(4).retain(5, Attributes.of("link", link)).build();
     }
 
     /** Returns all that a mark has, except the content of its wordings. */

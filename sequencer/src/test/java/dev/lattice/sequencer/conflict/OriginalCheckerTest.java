@@ -37,6 +37,9 @@ class OriginalCheckerTest {
             A/[Pay it/>]B            | A/Pay [>all of ]it/B     | all of {them:, me:Pay all of it/}
             A/Pay it[> now]/B        | A/[Pay it/>]B            | " now{them:Pay it now/, me:}"
             A/[One/Two/Three/>]B     | A/One/Two[> more]/Three/B | " more{them:, me:Two more/}"
+            A/[Pay it. Not all/>]B   | A/Pay it. [>/]Not all/B  | /{them:, me:Pay it. /Not all/}
+            A/Pay it. [>/]Not all/B  | A/[Pay it. Not all/>]B   | /{them:Pay it. /Not all/, me:}
+            A/[One/Pay it. No/Two/>]B | A/One/Pay it. [>/]No/Two/B | /{them:, me:Pay it. /No/}
             A/[/>]B                  | A/[>text]/B              | text{them:, me:text/}
             A[/>]B                   | A/[>X/]B                 | AX/B{them:AB, me:A/X/B}
             A/[Old>Other] term/B     | A/[>New/]Old term/B      | OtherNew/{them:Other, me:New/Old}

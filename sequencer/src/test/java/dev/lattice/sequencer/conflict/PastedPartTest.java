@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -74,7 +75,6 @@ class PastedPartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the last part of an open conflict is followed", withExceptions = AssertionError.class)
     void marksAPartThatIsPastedAfterItsRemainderWasShortenedAndRetyped() {
         deleteText("carol", "months thirty ");
         deleteText("carol", "twelve ");
@@ -89,7 +89,6 @@ class PastedPartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Each paste of that length is marked", withExceptions = AssertionError.class)
     void marksOnlyTheFirstUnprovenPasteOfTheDeletedLength() {
         deleteText("carol", CLAUSE);
         fixture.logReadAccess("guest", fixture.getSeq());
@@ -99,6 +98,209 @@ class PastedPartTest {
         pasteText("guest", CLAUSE);
 
         assertThat(listMarkedTexts()).isEmpty();
+    }
+
+    @Test
+    void marksUnprovenPastesOfTheDeletedLengthUntilADismissal() {
+        deleteText("carol", CLAUSE);
+        fixture.logReadAccess("guest", fixture.getSeq());
+        String unrelatedText = "x".repeat(CLAUSE.length() - 1) + "\n";
+        insertText("guest", 0, unrelatedText);
+        pasteText("guest", CLAUSE);
+        assertThat(listMarkedTexts()).containsExactly(unrelatedText, CLAUSE);
+
+        dismissConflicts();
+        pasteText("guest", unrelatedText);
+        assertThat(listMarkedTexts()).isEmpty();
+
+        pasteText("carol", CLAUSE);
+        assertThat(listMarkedTexts()).containsExactly(PASSAGE);
+    }
+
+    @Test
+    void marksNoUnprovenPasteOfAPartsLengthAfterADismissal() {
+        deleteText("carol", "thirty weeks from delivery.");
+        fixture.logReadAccess("guest", fixture.getSeq());
+        pasteText("guest", "Audits need a prior notice.");
+        assertThat(listMarkedTexts()).hasSize(2);
+        dismissConflicts();
+
+        pasteText("guest", "Audits need a prior letter.");
+
+        assertThat(listMarkedTexts()).isEmpty();
+    }
+
+    @Test
+    void leavesAnUnprovenMoveOfReadableTextUnmarked() {
+        String otherClause = "x".repeat(CLAUSE.length() - 1) + "\n";
+        markPassage(CLAUSE + otherClause, PASSAGE);
+        deleteText("carol", CLAUSE);
+        fixture.logReadAccess("guest", fixture.getSeq());
+        deleteText("guest", otherClause);
+        pasteText("guest", otherClause);
+
+        assertThat(listMarkedTexts()).isEmpty();
+    }
+
+    @Test
+    void confirmsNoGuessAtAPartForTheReporterOfAnEnclosingMark() {
+        deleteText("carol", "thirty weeks from delivery.");
+        fixture.logReadAccess("guest", fixture.getSeq());
+        var report = new Conflict(8, fixture.getSeq(), 0, text.indexOf("\n"), List.of("guest"), List.of());
+        insertText("guest", 0, "A ");
+        fixture.runRound(List.of(StoredMark.withoutText(report)), List.of());
+
+        pasteText("guest", "Due twenty weeks from delivery. Or due thirty weeks from delivery.");
+
+        assertThat(listMarkedTexts()).hasSize(1);
+    }
+
+    @Test
+    void marksAPartThatIsPastedAfterOtherPartsWereDeleted() {
+        markPassage(LONG_PASSAGE + "\n", LONG_PASSAGE);
+        deleteText("carol", "word50 word51 ");
+        IntStream.range(10, 25).forEach(index -> deleteText("carol", "word" + index + " "));
+        pasteText("carol", "word50 word51 ");
+
+        assertThat(listMarkedTexts()).hasSize(2).endsWith("word50 word51");
+    }
+
+    @Test
+    void marksAPartThatIsPastedAfterItsRemainderWasDismissed() {
+        deleteText("carol", "months thirty ");
+        dismissConflicts();
+        assertThat(listMarkedTexts()).isEmpty();
+
+        pasteText("carol", "months thirty ");
+
+        assertThat(listMarkedTexts()).containsExactly("months thirty");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"word50, 'Terms: '", "word1, 'Terms: '", "word1, ''"})
+    void leavesTheKeptRevisionOfADismissedConflictUnmarked(String revisedWord, String movedPrefix) {
+        String revision = LONG_PASSAGE.replace(revisedWord + " ", "other ") + " ";
+        markPassage("Terms: " + revision + LONG_PASSAGE + "\n", revision + LONG_PASSAGE);
+        deleteText("carol", revision);
+        dismissConflicts();
+
+        deleteText("carol", movedPrefix + LONG_PASSAGE + "\n");
+        pasteText("carol", movedPrefix + LONG_PASSAGE + "\n");
+
+        assertThat(listMarkedTexts()).isEmpty();
+    }
+
+    @Test
+    void leavesAKeptRevisionThatDiffersOnlyBetweenSamplesUnmarked() {
+        leavesTheKeptRevisionOfADismissedConflictUnmarked("word5", "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', ''", "'Terms: ', ''", "'', ' '"})
+    void marksThePasteOfTheDeletedRevisionOfADismissedConflict(String cutPrefix, String pastedSuffix) {
+        String revision = LONG_PASSAGE.replace("word5 ", "other ") + " ";
+        markPassage("Terms: " + revision + LONG_PASSAGE + "\n", revision + LONG_PASSAGE);
+        deleteText("carol", cutPrefix + revision);
+        dismissConflicts();
+        fixture.discardTable();
+
+        pasteText("carol", cutPrefix + revision + pastedSuffix);
+
+        assertThat(listMarkedTexts()).singleElement().asString().contains(" other ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"carol, 60, 1", "carol, 61, 0", "dave, 0, 0"})
+    void marksAPartOfADismissedConflictOnlyForItsUserAndForAnHour(String user, int minutes, int expectedCount) {
+        deleteText("carol", "months ");
+        dismissConflicts();
+        fixture.advanceClock(minutes * 60_000L);
+
+        pasteText(user, "months ");
+
+        assertThat(listMarkedTexts()).hasSize(expectedCount);
+    }
+
+    @Test
+    void marksEveryPasteOfAPart() {
+        deleteText("carol", "months thirty ");
+        pasteInThreeLines("months thirty ");
+
+        assertThat(listMarkedTexts())
+                .containsExactly("twelve weeks", "months thirty", "months thirty", "months thirty");
+    }
+
+    @Test
+    void marksEveryPasteOfACutClause() {
+        deleteText("carol", CLAUSE);
+        pasteInThreeLines(CLAUSE);
+
+        assertThat(listMarkedTexts()).containsExactly(PASSAGE, PASSAGE, PASSAGE);
+    }
+
+    @Test
+    void marksAPartThatIsPastedAfterItsCutWasUndone() {
+        deleteText("carol", "months thirty ");
+        insertText("carol", text.indexOf("weeks"), "months thirty ");
+        assertThat(listMarkedTexts()).containsExactly(PASSAGE);
+
+        pasteText("carol", "months thirty ");
+
+        assertThat(listMarkedTexts()).containsExactly(PASSAGE, "months thirty");
+    }
+
+    @Test
+    void marksTwoPartsThatOneEntryPastes() {
+        deleteText("carol", "twelve ");
+        deleteText("carol", "thirty ");
+        int firstIndex = text.indexOf("English");
+        int secondIndex = text.indexOf("Fees");
+        text.insert(secondIndex, "thirty ").insert(firstIndex, "twelve ");
+        fixture.logEdit("carol", Delta.insertAt(secondIndex, "thirty ").compose(Delta.insertAt(firstIndex, "twelve ")));
+
+        assertThat(listMarkedTexts()).containsExactly("months weeks", "twelve", "thirty");
+    }
+
+    @Test
+    void leavesAWordOfADiscardedWordingUnmarked() {
+        markPassage(
+                CLAUSE,
+                PASSAGE,
+                MarkFixture.createWording("bob", "twelve months"),
+                MarkFixture.createWording("alice", "thirty weeks"));
+        deleteText("carol", " weeks");
+        deleteText("carol", " thirty");
+        pasteText("dave", "weeks");
+
+        assertThat(listMarkedTexts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"thirty weeks", "thirty years"})
+    void marksAPartForAUserWhoMayNotReadTheWordingsWhateverTheyAre(String hiddenWording) {
+        markPassage(
+                CLAUSE,
+                PASSAGE,
+                MarkFixture.createWording("bob", "twelve months"),
+                MarkFixture.createWording("alice", hiddenWording));
+        fixture.logEdit("carol", Delta.insertAt(text.length() - 1, "."));
+        text.insert(text.length() - 1, ".");
+        fixture.logReadAccess("guest", fixture.getSeq());
+        deleteText("guest", " weeks");
+        deleteText("guest", " thirty");
+        pasteText("guest", " weeks ");
+
+        assertThat(listMarkedTexts()).containsExactly("weeks");
+    }
+
+    @Test
+    void marksALongPartThatIsPastedAfterItsRemainderWasDismissed() {
+        markPassage(LONG_PASSAGE + " rest\n", LONG_PASSAGE + " rest");
+        deleteText("carol", LONG_PASSAGE);
+        dismissConflicts();
+        pasteText("carol", LONG_PASSAGE);
+
+        assertThat(listMarkedTexts()).containsExactly(LONG_PASSAGE);
     }
 
     @Test
@@ -131,6 +333,29 @@ class PastedPartTest {
         pasteText("carol", secondHalf);
 
         assertThat(listMarkedTexts()).containsExactly(firstHalf, secondHalf);
+    }
+
+    @Test
+    void leavesALargeUnrelatedPasteUnmarkedAfterManyLongPassagesWereDeleted() {
+        String line = LONG_PASSAGE + "\n";
+        int markCount = 100;
+        markPassage(line.repeat(markCount), LONG_PASSAGE);
+        fixture.runRound(
+                IntStream.range(1, markCount)
+                        .mapToObj(index -> StoredMark.withoutText(new Conflict(
+                                100 + index,
+                                1,
+                                index * line.length(),
+                                index * line.length() + LONG_PASSAGE.length(),
+                                List.of("bob"),
+                                List.of())))
+                        .toList(),
+                List.of());
+        deleteText("carol", line.repeat(markCount));
+
+        pasteText("carol", "Notices must be in writing.\n".repeat(12_000));
+
+        assertThat(listMarkedTexts()).isEmpty();
     }
 
     @Test
@@ -196,6 +421,16 @@ class PastedPartTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Any other answer would confirm a guess", withExceptions = AssertionError.class)
+    void leavesAnUnrelatedUnprovenPasteOfTheDeletedLengthUnmarked() {
+        deleteText("carol", CLAUSE);
+        fixture.logReadAccess("guest", fixture.getSeq());
+        pasteText("guest", "x".repeat(CLAUSE.length()));
+
+        assertThat(listMarkedTexts()).isEmpty();
+    }
+
+    @Test
     void leavesAnUnprovenPasteOfAnotherLengthUnmarked() {
         deleteText("carol", CLAUSE);
         fixture.logReadAccess("guest", fixture.getSeq());
@@ -215,13 +450,25 @@ class PastedPartTest {
         assertThat(listMarkedTexts()).containsExactly(unrelatedText, PASSAGE);
     }
 
-    private void markPassage(String clause, String passage) {
+    private void markPassage(String clause, String passage, Conflict.Wording... wordings) {
         text.replace(0, text.length(), clause + "English law applies.\nFees exclude tax.\n\n");
         fixture = new MarkFixture(text.toString());
         int start = clause.indexOf(passage);
-        var conflict = new Conflict(7, 1, start, start + passage.length(), List.of("bob", "alice"), List.of());
+        var conflict = new Conflict(7, 1, start, start + passage.length(), List.of("bob", "alice"), List.of(wordings));
         fixture.runRound(List.of(StoredMark.withoutText(conflict)), List.of());
         List.of("carol", "dave").forEach(user -> fixture.logReadAccess(user, 1));
+    }
+
+    private void dismissConflicts() {
+        fixture.runRound(
+                List.of(), fixture.listConflicts("").stream().map(Conflict::id).toList());
+    }
+
+    private void pasteInThreeLines(String pastedText) {
+        for (String nextText : List.of("English", "Fees", "tax")) {
+            insertText("carol", text.indexOf(nextText), pastedText);
+            listMarkedTexts();
+        }
     }
 
     private void deleteText(String user, String deletedText) {

@@ -99,6 +99,35 @@ class RedlineTest {
     }
 
     @Test
+    void creditsPasteToItsInserterIfItsSourceIsRestored() {
+        Draft draft = new Draft("¶").replaceRange("a", 0, 0, "The Seller shall deliver. ");
+        draft.replaceRange("b", 0, 17, "").replaceRange("b", 9, 0, "The Seller shall ");
+        assertThat(draft.formatRedline()).isEqualTo("[+deliver. The Seller shall +]a¶");
+
+        draft.replaceRange("b", 0, 0, "The Seller shall ").replaceRange("b", 43, 0, "pay.");
+        assertThat(draft.formatRedline()).isEqualTo("[+The Seller shall deliver. +]a[+The Seller shall pay.+]b¶");
+    }
+
+    @Test
+    void creditsSecondPasteOfOneCutToItsInserter() {
+        Draft draft = new Draft("1 2 3¶").replaceRange("a", 0, 0, "The Seller shall ");
+        draft.replaceRange("b", 0, 17, "")
+                .replaceRange("b", 2, 0, "The Seller shall ")
+                .replaceRange("b", 21, 0, "The Seller shall ");
+
+        assertThat(draft.formatRedline()).isEqualTo("1 [+The Seller shall +]a2 [+The Seller shall +]b3¶");
+    }
+
+    @Test
+    void keepsAuthorWhenPasteAndCutAreUndone() {
+        Draft draft = new Draft("¶").replaceRange("a", 0, 0, "The Seller shall deliver. ");
+        draft.replaceRange("b", 0, 17, "").replaceRange("b", 9, 0, "The Seller shall ");
+        draft.replaceRange("b", 9, 17, "").replaceRange("b", 0, 0, "The Seller shall ");
+
+        assertThat(draft.formatRedline()).isEqualTo("[+The Seller shall deliver. +]a¶");
+    }
+
+    @Test
     void keepsAuthorsThroughManyPastedRevisions() {
         String filler = "Boilerplate. ".repeat(20_000);
         Draft draft = new Draft("Pay 0 now¶" + filler + "¶").pressKeys("a", 0, "Never ");

@@ -60,6 +60,22 @@ class DocumentApplierTest {
         }
     }
 
+    @Test
+    void readsThroughTheHeadOfAStoreThatHasPassedTheOverlay() {
+        createDocument(100);
+        applyRecords();
+        typeEdits(2);
+        List<LogRecord> overlay = List.copyOf(unappliedRecords);
+        typeEdits(3);
+        applyRecords();
+        var reader = new DocumentReader(store, SHARD, DOCUMENT_ID, overlay);
+
+        List<byte[]> actualEntries = new ArrayList<>();
+        reader.visitEntries(0, reader.readHead().seq(), (seq, entry) -> actualEntries.add(entry.toBytes()));
+
+        assertThat(actualEntries.toArray()).isEqualTo(entries.toArray());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void restoreReplacesPartsOfUnfinishedCreation(boolean appliesPartsFirst) {

@@ -139,7 +139,11 @@ final class RandomDocumentLog {
             case 2 ->
                 new LogRecord.ConflictReport(
                         documentId, StoredMark.withoutText(new Conflict(id, seq, 0, 1, List.of(), List.of())));
-            case 3 -> new LogRecord.ConflictResolution(documentId, id);
+            case 3 ->
+                new LogRecord.ConflictResolution(
+                        documentId,
+                        id,
+                        id == 1 ? new StoredChoices(1, seq + 1, seq, 0, 1, 1, List.of(-7L), List.of("user")) : null);
             case 4 ->
                 originalsSeq == 0 ? createUnnumberedRecord() : new LogRecord.CheckCompletion(documentId, originalsSeq);
             case 5 -> new LogRecord.UploadExpiry(documentId);

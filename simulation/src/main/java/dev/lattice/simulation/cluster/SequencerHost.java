@@ -139,7 +139,12 @@ public final class SequencerHost extends Host {
                 getName(),
                 new LogNode(environment, cluster.getSettings().log(), observedApplier));
         program = new Program(
-                new SequencerNode(environment, log, cluster.getSettings().sequencer()), log);
+                new SequencerNode(
+                        environment,
+                        log,
+                        disk.getBlobStore(),
+                        cluster.getSettings().sequencer()),
+                log);
         program.node().start();
     }
 

@@ -1,6 +1,7 @@
 package dev.lattice.simulation.cluster;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.storage.DamageLocator;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -26,9 +27,12 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
         return IntStream.range(0, shardCount).filter(this::isDamaged).boxed().toList();
     }
 
-    /** Returns the last entry that the store holds of a document, or 0. The store must not be damaged. */
-    public long readHeadSeq(String documentId) {
-        return createReader(documentId).readHead().seq();
+    /** Returns whether the store holds entry {@code seq} of a document. It does not if the head is a damage marker. */
+    public boolean hasEntry(String documentId, long seq) {
+        long[] headSeq = {0};
+        return DamageLocator.tryRead(
+                        () -> headSeq[0] = createReader(documentId).readHead().seq())
+                && headSeq[0] >= seq;
     }
 
     /** Returns whether the store has applied every committed record of {@code history}. */

@@ -91,7 +91,6 @@ final class FailureModel {
                 && target.committedSeqs().entrySet().stream()
                         .allMatch(document ->
                                 !cluster.getRecord(document.getKey()).replicas().contains(host.getName())
-                                        || host.getStoredReplicas().readHeadSeq(document.getKey())
-                                                >= document.getValue());
+                                        || host.getStoredReplicas().hasEntry(document.getKey(), document.getValue()));
     }
 }
