@@ -11,6 +11,8 @@ const RETRYABLE_STATUSES = [429, 502, 503, 504];
 const ATTEMPT_SPECIFIC_STATUSES = [401, 403, 408, 429];
 /** Longer than an owner failover, so that only a frozen gateway reaches it. */
 const ATTEMPT_TIMEOUT_MILLIS = 12_000;
+/** On a link with a long round trip every attempt times out, so the timeout doubles after this many. */
+const TIMEOUTS_PER_DOUBLING = 3;
 const PROBE_INTERVAL_MILLIS = 2000;
 /** The slowest supported link. */
 const MIN_BYTES_PER_MILLISECOND = 3;
@@ -22,6 +24,7 @@ const UNKNOWN_OUTCOME_MESSAGE = "An earlier attempt may have taken effect, and t
 interface SlowUpload {
   readonly probeUrl: string;
   readonly maxMillis: number;
+  readonly handleEnd?: () => void;
 }
 
 /** The outcome of one attempt: a complete response or a network failure, and for how long its body made progress. */
@@ -30,6 +33,11 @@ interface Attempt {
   readonly transferMillis: number;
   readonly isFromApi?: boolean;
   readonly hasTimedOut?: boolean;
+}
+
+export interface RoutedRequestOptions extends RequestOptions {
+  /** Selects the first attempt's gateway, modulo their number. Default: a random one. */
+  firstUrlIndex?: number;
 }
 
 type AttemptSender = (signal: AbortSignal, slowUpload: SlowUpload | null) => Promise<Attempt>;
@@ -41,10 +49,10 @@ type AttemptSender = (signal: AbortSignal, slowUpload: SlowUpload | null) => Pro
 export async function sendRequest(
   settings: Settings,
   path: string,
-  { method = "GET", body, signal, idempotent }: RequestOptions & { signal: AbortSignal },
+  { method = "GET", body, signal, idempotent, firstUrlIndex }: RoutedRequestOptions & { signal: AbortSignal },
 ): Promise<Response> {
   requireArgument(path.startsWith("/"), `path must start with "/", got ${JSON.stringify(path)}`);
-  const urls = shuffleItems(settings.urls);
+  const urls = firstUrlIndex === undefined ? shuffleItems(settings.urls) : settings.urls;
   let deadlineMillis = performance.now() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
@@ -54,10 +62,9 @@ export async function sendRequest(
   let isOutcomeUnknown = false;
   // A slow upload can outlast both the timeout and its token, and gets one more attempt.
   let hasRestartedTimeout = false;
-  // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
-  let expectsSlowUpload = !isIdempotent;
+  let timeoutCount = 0;
   for (let failureCount = 0; ; failureCount++) {
-    const gatewayUrl = urls[failureCount % urls.length]!;
+    const gatewayUrl = urls[((firstUrlIndex ?? 0) + failureCount) % urls.length]!;
     const url = gatewayUrl + path;
     const headers = await createHeaders(settings, deadlineMillis - performance.now(), signal).catch(
       (error: unknown) => {
@@ -68,10 +75,12 @@ export async function sendRequest(
     if (idempotencyKey !== null) headers.set("idempotency-key", idempotencyKey);
     const timeoutMillis = Math.min(
       deadlineMillis - performance.now(),
-      isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
+      isIdempotent ? ATTEMPT_TIMEOUT_MILLIS * 2 ** Math.floor(timeoutCount / TIMEOUTS_PER_DOUBLING) : Infinity,
     );
     const sendAttempt: AttemptSender = (attemptSignal, slowUpload) =>
       fetchResponse(url, { method, headers, body: json }, attemptSignal, timeoutMillis, slowUpload);
+    // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
+    const expectsSlowUpload = json !== undefined && (!isIdempotent || timeoutCount > 0);
     const slowUpload = expectsSlowUpload ? { probeUrl: `${gatewayUrl}/healthz`, maxMillis: uploadMillis } : null;
     const startMillis = performance.now();
     const { result, transferMillis, isFromApi, hasTimedOut } = await (isIdempotent && slowUpload
@@ -79,7 +88,7 @@ export async function sendRequest(
       : sendAttempt(signal, slowUpload));
     const wasUploadSlow =
       slowUpload !== null && !hasTimedOut && performance.now() - startMillis - transferMillis > timeoutMillis;
-    expectsSlowUpload ||= hasTimedOut === true;
+    if (hasTimedOut) timeoutCount++;
     if (result instanceof Response && result.ok) {
       if (isFromApi || !path.startsWith("/v1/")) return result;
       throw new LatticeError(
@@ -112,7 +121,7 @@ export async function sendRequest(
 
 /**
  * Behind a load balancer, an upload to a frozen gateway looks like a slow one. So the request is repeated beside it, at
- * doubling intervals, and a definite answer to such a hedged request ends the attempt.
+ * doubling intervals until its response starts, and a definite answer to such a hedged request ends the attempt.
  */
 async function sendHedgedAttempt(
   sendAttempt: AttemptSender,
@@ -121,18 +130,24 @@ async function sendHedgedAttempt(
 ): Promise<Attempt> {
   const completion = new AbortController();
   const signal = AbortSignal.any([callSignal, completion.signal]);
+  const uploadEnd = new AbortController();
+  const hedgeSignal = AbortSignal.any([signal, uploadEnd.signal]);
   const sendHedgedRequests = async () => {
     for (let delayMillis = ATTEMPT_TIMEOUT_MILLIS + PROBE_INTERVAL_MILLIS; ; delayMillis *= 2) {
-      await waitForDelay(delayMillis, signal);
-      const attempt = await sendAttempt(signal, null);
+      await waitForDelay(delayMillis, hedgeSignal);
+      const attempt = await sendAttempt(hedgeSignal, null);
       const { result } = attempt;
       if (result instanceof Response && result.status < 500 && !ATTEMPT_SPECIFIC_STATUSES.includes(result.status))
         return attempt;
     }
   };
   // The hedged requests take a part of the link's bandwidth.
-  const upload = sendAttempt(signal, { ...slowUpload, maxMillis: 2 * slowUpload.maxMillis });
-  return Promise.race([upload, sendHedgedRequests()]).finally(() => completion.abort());
+  const upload = sendAttempt(signal, {
+    ...slowUpload,
+    maxMillis: 2 * slowUpload.maxMillis,
+    handleEnd: () => uploadEnd.abort(),
+  });
+  return Promise.race([upload, sendHedgedRequests().catch(() => upload)]).finally(() => completion.abort());
 }
 
 async function createHeaders(settings: Settings, timeoutMillis: number, signal: AbortSignal): Promise<Headers> {
@@ -214,6 +229,7 @@ async function fetchResponse(
     const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) }).finally(() =>
       uploadEnd.abort(),
     );
+    slowUpload?.handleEnd?.();
     const startMillis = performance.now();
     const reader = response.body?.getReader();
     const parts: Uint8Array<ArrayBuffer>[] = [];

@@ -1,11 +1,15 @@
 import type { LatticeError } from "../errors.js";
+import type { RoutedRequestOptions } from "../http.js";
 import type { SyncState } from "../sync/sync-state.js";
-import type { Client, RequestOptions } from "../types.js";
+import type { Client } from "../types.js";
 import { Timer } from "../util/timer.js";
 import type { Mark, MarkChanges } from "./mark.js";
 
 const MIN_INTERVAL_MILLIS = 500;
 const RETRY_DELAY_MILLIS = 5000;
+/** A freeze waits only 4 s for a mark, of which its word may take 2 s to settle. */
+const HEDGE_INTERVAL_MILLIS = 700;
+const MAX_HEDGE_COUNT = 3;
 /** Repeating a request cannot help after these. */
 const PERMANENT_ERROR_CODES = ["malformed_request", "forbidden", "generation_mismatch"];
 
@@ -23,6 +27,7 @@ export class ConflictExchange {
   readonly #onChanges: (changes: MarkChanges) => void;
   readonly #onMarkSettled: () => void;
   readonly #timer = new Timer(() => void this.#runRequests());
+  readonly #hedgeTimer = new Timer(() => this.#sendHedgedMark());
   readonly #closure = new AbortController();
   /** For each ID, the mark to store, or null to dismiss it. */
   readonly #writes = new Map<string, Mark | null>();
@@ -33,6 +38,8 @@ export class ConflictExchange {
   #needsList = false;
   #isRunning = false;
   #notBeforeMillis = 0;
+  #hedgeCount = 0;
+  #hedgeController = new AbortController();
 
   constructor(
     client: Pick<Client, "requestJson">,
@@ -64,6 +71,12 @@ export class ConflictExchange {
 
   storeMark(mark: Mark): void {
     this.#writes.set(mark.id, mark);
+    if (!this.#hedgeTimer.isPending) {
+      this.#hedgeController.abort();
+      this.#hedgeController = new AbortController();
+      this.#hedgeCount = 0;
+      this.#hedgeTimer.setDelay(HEDGE_INTERVAL_MILLIS);
+    }
     this.scheduleRequests();
   }
 
@@ -87,6 +100,7 @@ export class ConflictExchange {
 
   close(): void {
     this.#timer.cancel();
+    this.#hedgeTimer.cancel();
     this.#closure.abort();
   }
 
@@ -104,12 +118,24 @@ export class ConflictExchange {
     this.scheduleRequests();
   }
 
+  /** The current request may wait in a paused gateway, so each gateway in turn gets the last mark. One open mark stops a freeze. */
+  #sendHedgedMark(): void {
+    const mark = this.listUnsentMarks().at(-1);
+    if (mark === undefined || this.#state.seq === 0) return;
+    const options = {
+      ...createMarkRequest(mark),
+      firstUrlIndex: this.#hedgeCount,
+      signal: this.#hedgeController.signal,
+    };
+    this.#sendRequest(`/${mark.id}`, options).catch(() => undefined);
+    if (++this.#hedgeCount < MAX_HEDGE_COUNT) this.#hedgeTimer.setDelay(HEDGE_INTERVAL_MILLIS);
+  }
+
   async #sendWrite(id: string, mark: Mark | null): Promise<void> {
-    const body = mark && { seq: mark.seq, start: mark.start, end: mark.end, users: mark.users };
     try {
       await this.#sendRequest(
         `/${id}`,
-        body === null ? { method: "DELETE" } : { method: "PUT", body },
+        mark === null ? { method: "DELETE" } : createMarkRequest(mark),
         this.#revertedIds.has(id) ? "&reverted=true" : "",
       );
     } catch (error) {
@@ -118,7 +144,8 @@ export class ConflictExchange {
       this.#needsList ||= mark === null;
     }
     if (this.#writes.get(id) === mark) this.#writes.delete(id);
-    this.#revertedIds.delete(id);
+    // A retraction may have been queued while its mark was being stored.
+    if (!this.#writes.has(id)) this.#revertedIds.delete(id);
     if (mark !== null) this.#onMarkSettled();
   }
 
@@ -137,8 +164,13 @@ export class ConflictExchange {
     }
   }
 
-  #sendRequest<Body>(subpath: string, options: RequestOptions, query = ""): Promise<Body> {
+  #sendRequest<Body>(subpath: string, options: RoutedRequestOptions, query = ""): Promise<Body> {
     const path = `${this.#path}${subpath}?generation=${this.#state.generation}${query}`;
-    return this.#client.requestJson<Body>(path, { ...options, signal: this.#closure.signal });
+    const signal = options.signal ? AbortSignal.any([this.#closure.signal, options.signal]) : this.#closure.signal;
+    return this.#client.requestJson<Body>(path, { ...options, signal });
   }
+}
+
+function createMarkRequest({ seq, start, end, users }: Mark): RoutedRequestOptions {
+  return { method: "PUT", body: { seq, start, end, users } };
 }

@@ -10,6 +10,7 @@ import type { SyncState } from "../sync/sync-state.js";
 import type { Client, Conflict, Overlap } from "../types.js";
 import type { Step } from "../undo/span.js";
 import { Timer } from "../util/timer.js";
+import { AgreedRanges } from "./agreed-ranges.js";
 import { ConflictExchange } from "./conflict-exchange.js";
 import { advanceMark, createMark, createMarkId, transformMark } from "./mark.js";
 import type { Collision, Mark, MarkChanges, UnsentMarks } from "./mark.js";
@@ -43,6 +44,7 @@ export class ConflictList {
   readonly #copy: LocalCopy;
   readonly #listener: ConflictListener;
   readonly #marks = new Map<string, Mark>();
+  readonly #agreedRanges = new AgreedRanges();
   readonly #localIds = new Set<string>();
   readonly #ownChanges = new Map<string, OwnChange>();
   readonly #ownChangeTimer = new Timer(() => this.#forgetOwnChanges());
@@ -51,8 +53,10 @@ export class ConflictList {
   /** These wait until the copy has reached their version. */
   #queuedChanges: MarkChanges[] = [];
   /** Ranges of the local copy, which become marks once the edits up to `clientSeq` are saved. */
-  #collisions: (Collision & { clientSeq: number })[] = [];
+  #collisions: (Collision & { clientSeq: number; isUndo: boolean })[] = [];
   #isChangeQueued = false;
+  /** The marks are compared with `#agreedRanges` once this edit is saved. Null if neither has changed since. */
+  #agreedClientSeq: number | null = null;
 
   constructor(
     client: Pick<Client, "requestJson">,
@@ -112,12 +116,13 @@ export class ConflictList {
   /** @param step the step whose undo or redo is the only cause of the collision */
   addCollision(overlap: Overlap, step?: Step): void {
     if (step === undefined) this.ownMarks.preventRetraction(overlap);
+    this.#agreedRanges.forgetRanges(overlap);
     const last = this.#collisions.at(-1);
     // Several checks may find one collision.
     const isRepeated = last?.user === overlap.user && last.start <= overlap.start && overlap.end <= last.end;
     if (isRepeated && step === undefined) return;
     const collision = { ...overlap, id: createMarkId() };
-    this.#collisions.push({ ...collision, clientSeq: this.#state.nextClientSeq - 1 });
+    this.#collisions.push({ ...collision, clientSeq: this.#state.nextClientSeq - 1, isUndo: step !== undefined });
     this.ownMarks.addMark(collision, step);
     queueMicrotask(() => this.#storeCollisions());
     this.#listener.handleUnsentMarksChange();
@@ -129,6 +134,18 @@ export class ConflictList {
     for (const mark of marks) mark.retractionClientSeq = this.#state.nextClientSeq - 1;
     queueMicrotask(() => this.#storeCollisions());
     this.#listener.handleUnsentMarksChange();
+  }
+
+  /** `range` has the text and the formats that its user and this one have both restored. */
+  addAgreedRange(range: Overlap): void {
+    if (this.#state.featureLevel < FEATURE_LEVELS.sharedDeletionMarks) return;
+    this.#agreedRanges.addRange(range);
+    // The caller may still queue the deletion of this user's duplicate.
+    this.#agreedClientSeq = Infinity;
+    queueMicrotask(() => {
+      this.#agreedClientSeq = this.#state.nextClientSeq - 1;
+      this.#dismissAgreedMarks();
+    });
   }
 
   dismissConflict(id: string, isReverted = false): void {
@@ -173,6 +190,7 @@ export class ConflictList {
   transformCollisions(edit: Edit): void {
     for (const collision of this.#collisions) transformMark(collision, edit);
     this.ownMarks.transformMarks(edit);
+    this.#agreedRanges.transformRanges(edit);
   }
 
   handleConflictsChanged({ users }: MessageOf<"conflictsChanged">): void {
@@ -221,6 +239,8 @@ export class ConflictList {
   forgetPendingEdits(): void {
     this.#collisions = [];
     this.ownMarks.clear();
+    this.#agreedRanges.clear();
+    this.#agreedClientSeq = null;
     this.#ownChangeClientSeq = 0;
     this.#forgetOwnChanges();
   }
@@ -245,26 +265,42 @@ export class ConflictList {
       for (const id of removedIds ?? [...this.#marks.keys()]) if (!this.#localIds.has(id)) this.#marks.delete(id);
       for (const id of removedIds ?? []) this.#ownChanges.delete(id);
       for (const mark of marks) if (!this.#exchange.isDismissing(mark.id)) this.#marks.set(mark.id, { ...mark });
+      if (!this.#agreedRanges.isEmpty) this.#agreedClientSeq ??= 0;
       this.#reportChange();
     }
+    this.#dismissAgreedMarks();
   }
 
   #storeCollisions(): void {
     const state = this.#state;
     for (const mark of this.ownMarks.takeDueMarks(state.firstPendingClientSeq)) this.#dismissOwnMark(mark);
     while (this.#collisions.length > 0 && this.#collisions[0]!.clientSeq < state.firstPendingClientSeq) {
-      const { id, user, ...range } = this.#collisions.shift()!;
+      const { id, user, isUndo, ...range } = this.#collisions.shift()!;
       const [start, end] = [state.toStoredIndex(range.start), state.toStoredIndex(range.end)];
       const mark = createMark({ id, user, start, end }, state.seq);
       this.#listener.handleUnsentMarksChange();
       if (state.featureLevel >= FEATURE_LEVELS.marks) {
-        if (!this.#isInFullMark(mark)) this.#exchange.storeMark(mark);
+        if (isUndo || !this.#isInFullMark(mark)) this.#exchange.storeMark(mark);
       } else if (!this.getConflicts().some((other) => other.start <= range.end && range.start <= other.end)) {
         state.recentEntries.addReader(this.#advanceMarks);
         this.#marks.set(mark.id, { ...mark, users: [user, state.user] });
         if (this.#localIds.add(mark.id).size > MAX_LOCAL_MARK_COUNT) this.dismissConflict([...this.#localIds][0]!);
         this.#reportChange();
       }
+    }
+  }
+
+  /** The owner keeps a reverted mark that was open before its text returned, so this copy shows each until the owner ends it. */
+  #dismissAgreedMarks(): void {
+    const { user, firstPendingClientSeq } = this.#state;
+    if (this.#agreedClientSeq === null || this.#agreedClientSeq >= firstPendingClientSeq) return;
+    this.#agreedClientSeq = null;
+    for (const mark of this.#marks.values()) {
+      const otherUser = mark.users.find((candidate) => candidate !== user);
+      if (otherUser === undefined || mark.users.length !== 2 || !mark.users.includes(user)) continue;
+      if (!this.#agreedRanges.takeMark(mark.id, { ...this.#getLocalRange(mark), user: otherUser })) continue;
+      this.#exchange.dismissMark(mark.id, true);
+      this.#exchange.requestList();
     }
   }
 
@@ -277,7 +313,7 @@ export class ConflictList {
     this.#listener.handleUnsentMarksChange();
   }
 
-  /** The owner would merge `range`, which is in the stored version, into such a mark without changing it. */
+  /** The owner finds collisions of typists itself, and `range`, in the stored version, would add no text or user to such a mark. */
   #isInFullMark({ start, end }: Range): boolean {
     return [...this.#marks.values()].some((mark) => {
       if (mark.users.length < MAX_MARK_USER_COUNT) return false;

@@ -1,24 +1,23 @@
 import { canonicalizeDelta } from "../delta/canonical-form.js";
 import { Edit } from "../delta/edit.js";
-import { getHunks, type Hunk } from "../delta/hunks.js";
+import { getHunks, type Hunk, type Range } from "../delta/hunks.js";
 import type { Overlap, SubmitOptions } from "../types.js";
+import { findFormattedRanges } from "./format-gaps.js";
 
 /** Returns where an editor's edit collides with changes that it had not displayed, in the content after all of them. */
 export function findUndisplayedOverlaps({ original, changes }: NonNullable<SubmitOptions["rebased"]>): Overlap[] {
   const own = Edit.fromOps(canonicalizeDelta(original));
-  const { deletedLength } = own;
   let overlaps: Overlap[] = [];
   for (const { delta, user } of changes) {
     const other = Edit.fromOps(delta.ops);
     const [ownHunks, otherHunks] = [getHunks(own), getHunks(other)];
+    const formattedRanges = findFormattedRanges(other).filter(({ isInline }) => isInline);
     Edit.transformPair(other, own);
-    const hasSharedDeletion = own.deletedLength < deletedLength;
     for (const hunk of ownHunks) {
       const collides = (otherHunk: Hunk) =>
-        writesInside(hunk, otherHunk) ||
-        writesInside(otherHunk, hunk) ||
-        (hasSharedDeletion && hunk.text !== "" && otherHunk.text !== "" && areTouching(hunk, otherHunk));
-      if (otherHunks.some(collides))
+        writesInside(hunk, otherHunk) || writesInside(otherHunk, hunk) || replacesBeside(hunk, otherHunk);
+      const missesFormat = ({ start, end }: Range) => hunk.text !== "" && start < hunk.to && hunk.from < end;
+      if (otherHunks.some(collides) || formattedRanges.some(missesFormat))
         overlaps.push({ user, start: hunk.resultIndex, end: hunk.resultIndex + hunk.text.length });
     }
     overlaps = overlaps.map(({ start, end, ...overlap }) => ({
@@ -34,6 +33,9 @@ function writesInside(inner: Hunk, outer: Hunk): boolean {
   return inner.text !== "" && outer.from < inner.from && inner.to < outer.to;
 }
 
-function areTouching(left: Hunk, right: Hunk): boolean {
-  return left.from <= right.to && right.from <= left.to;
+/** Returns whether `own` replaces text at text that `other` removes, unless the result is what `own` alone gives. */
+function replacesBeside(own: Hunk, other: Hunk): boolean {
+  if (own.text === "" || own.from === own.to || other.from === other.to) return false;
+  const isCovered = other.text === "" && own.from <= other.from && other.to <= own.to;
+  return !isCovered && own.from <= other.to && other.from <= own.to;
 }

@@ -1,14 +1,15 @@
 import { Edit, getOpLength } from "../delta/edit.js";
 import { getHunks, type Range } from "../delta/hunks.js";
+import { mayHaveFormat } from "../delta/op-index.js";
 import { isLineAttribute } from "../delta/schema.js";
 import type { PendingEdit } from "../sync/sync-state.js";
 import { findPartitionIndex } from "../util/binary-search.js";
 
 function hasFormat({ ops, baseLength, deletedLength }: Edit): boolean {
-  return baseLength > deletedLength && ops.some(({ retain, attributes }) => retain && attributes);
+  return baseLength > deletedLength && mayHaveFormat(ops);
 }
 
-function findFormattedRanges(edit: Edit): (Range & { isInline: boolean })[] {
+export function findFormattedRanges(edit: Edit): (Range & { isInline: boolean })[] {
   const ranges = [];
   let index = edit.index;
   for (const op of edit.ops) {
@@ -22,6 +23,10 @@ function findFormattedRanges(edit: Edit): (Range & { isInline: boolean })[] {
 
 function overlapsRange(ranges: readonly Range[], from: number, to: number): boolean {
   return (ranges[findPartitionIndex(ranges, ({ end }) => end <= from)]?.start ?? Infinity) < to;
+}
+
+export function hasFormatIn(edit: Edit, { start, end }: Range): boolean {
+  return start < end && hasFormat(edit) && overlapsRange(findFormattedRanges(edit), start, end);
 }
 
 function changesFormattedText(edit: Edit, formatEdit: Edit): boolean {
@@ -45,8 +50,10 @@ export function mayLeaveFormatGap(logged: Edit, pendingEdits: readonly PendingEd
   const remote = logged.clone();
   return pendingEdits.some(({ edit, isContinuation }) => {
     const touches = remote.index <= edit.index + edit.baseLength && edit.index <= remote.index + remote.baseLength;
-    if (touches && (changesFormattedText(edit, remote) || changesFormattedText(remote, edit))) return true;
-    Edit.transformPair(remote, edit.clone(), isContinuation);
+    const { edit: part, shift } = edit.findWindow(remote);
+    if (touches && (changesFormattedText(part, remote) || changesFormattedText(remote, part))) return true;
+    Edit.transformPair(remote, part, isContinuation);
+    remote.index += shift;
     return false;
   });
 }

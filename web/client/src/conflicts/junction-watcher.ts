@@ -1,5 +1,5 @@
 import type { Edit, RangeReader } from "../delta/edit.js";
-import type { Range } from "../delta/hunks.js";
+import { getHunks, type Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import { isOneWord } from "../delta/words.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
@@ -39,7 +39,7 @@ export class JunctionWatcher {
     if (!isActive) this.#timer.setDelay(WATCH_MILLIS);
   }
 
-  /** An insert at the start of a junction continues the text before it. */
+  /** An insert at the start of a junction continues the text before it. A replacement at its end belongs to the text after it. */
   transformJunctions(edit: Edit): void {
     if (this.#junctions.size === 0) return;
     for (const [user, junction] of this.#junctions) {
@@ -47,6 +47,10 @@ export class JunctionWatcher {
       if (edit.index + edit.baseLength < junction.start) {
         junction.start += edit.lengthChange;
         junction.end += edit.lengthChange;
+        continue;
+      }
+      if (edit.index === junction.end && getHunks(edit).every(({ from, to, text }) => from < to && text !== "")) {
+        junction.isActive = true;
         continue;
       }
       const start = edit.transformPosition(junction.start, false);

@@ -1,6 +1,7 @@
 import type { DeltaLike } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
 import { getHunks, type Hunk, type Range } from "../delta/hunks.js";
+import { hasFormatIn } from "./format-gaps.js";
 
 /** An open conflict, with its range in the stored version `seq`. */
 export interface Mark extends Range {
@@ -60,12 +61,11 @@ export function transformMark(range: Range, edit: Edit): void {
   }
 }
 
-/** Moves `mark` past a logged edit. A choice would discard text that it inserts, so the owner must confirm the wordings. */
+/** Moves `mark` past a logged edit. A choice would revert its change to the passage, so the owner must confirm the wordings. */
 export function advanceMark(mark: Mark, logged: Edit): void {
   const { start, end } = mark;
   // Replacing exactly the range is a choice, or its undo.
-  const isInside = ({ from, to, text }: Hunk) =>
-    text !== "" && from < end && to > start && (from !== start || to !== end);
-  if (mark.wordings.length > 0 && getHunks(logged).some(isInside)) mark.wordings = [];
+  const isInside = ({ from, to }: Hunk) => from < end && to > start && (from !== start || to !== end);
+  if (mark.wordings.length > 0 && (getHunks(logged).some(isInside) || hasFormatIn(logged, mark))) mark.wordings = [];
   transformMark(mark, logged);
 }

@@ -50,6 +50,13 @@ export class OwnMarks {
     return this.#marks.filter((mark) => !isRetracted(mark) && this.#readText(mark) === mark.text);
   }
 
+  /** Returns whether applying `step` has caused a mark that touches `range`, and is not retracted. */
+  hasStepMark(step: Step, { start, end }: Range): boolean {
+    return this.#marks.some(
+      (mark) => mark.step === step && !isRetracted(mark) && mark.start <= end && start <= mark.end,
+    );
+  }
+
   hasRetraction(id: string): boolean {
     return this.#marks.some((mark) => mark.id === id && isRetracted(mark));
   }
@@ -78,7 +85,7 @@ export class OwnMarks {
   }
 
   transformMarks(edit: Edit): void {
-    for (const mark of this.#marks) transformMark(mark, edit);
+    for (const mark of this.#marks) if (edit.index <= mark.end) transformMark(mark, edit);
   }
 
   clear(): void {

@@ -1,7 +1,7 @@
 import { Delta } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
 import { getHunks, transformIndex, type Hunk, type Range } from "../delta/hunks.js";
-import { getRunText } from "../delta/runs.js";
+import { areRunsEqual, getRunText } from "../delta/runs.js";
 import { haveCommonWord, restoresText } from "../delta/words.js";
 import { isVersionRestore, type Author } from "../protocol/authors.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
@@ -9,7 +9,10 @@ import type { SyncState } from "../sync/sync-state.js";
 import type { Overlap } from "../types.js";
 import { findPartitionIndex } from "../util/binary-search.js";
 
-interface RestoredRange extends Range {
+/** Each keystroke stores them again. Text that a recovery repeats beyond this is marked. */
+const MAX_STORED_RANGE_COUNT = 200;
+
+export interface RestoredRange extends Range {
   clientSeq: number;
   /** The start of the text that was inserted directly before the range since, and the last other user who wrote there. */
   otherStart: number;
@@ -28,6 +31,8 @@ export interface RestorationListener {
   reportCollision(overlap: Overlap): void;
   /** Both users have restored `range`, which is no conflict. */
   forgetWords(range: Range): void;
+  /** The other user's text in `range` has the formats of this user's too. */
+  addAgreedRange(range: Overlap): void;
 }
 
 /**
@@ -39,13 +44,24 @@ export class RestoredRanges {
   readonly #readCopy: RangeReader;
   readonly #listener: RestorationListener;
   /** In order. */
-  #ranges: RestoredRange[] = [];
+  #ranges: RestoredRange[];
   #substitutes: Substitute[] = [];
 
-  constructor(state: SyncState, readCopy: RangeReader, listener: RestorationListener) {
+  constructor(
+    state: SyncState,
+    readCopy: RangeReader,
+    listener: RestorationListener,
+    ranges: readonly RestoredRange[] = [],
+  ) {
+    this.#ranges = ranges.map((range) => ({ ...range }));
     this.#state = state;
     this.#readCopy = readCopy;
     this.#listener = listener;
+  }
+
+  /** Returns copies for a stored record, or none if there are too many. */
+  listRanges(): RestoredRange[] {
+    return this.#ranges.length > MAX_STORED_RANGE_COUNT ? [] : this.#ranges.map((range) => ({ ...range }));
   }
 
   /** Call after `transformRanges(edit)`. */
@@ -70,15 +86,31 @@ export class RestoredRanges {
   transformRanges(edit: Edit): void {
     if (this.#ranges.length + this.#substitutes.length === 0) return;
     const hunks = getHunks(edit);
-    for (const range of this.#ranges) range.otherStart = transformIndex(hunks, range.otherStart);
-    for (const range of [...this.#ranges, ...this.#substitutes]) {
+    const moveRange = (range: Range) => {
       range.end = transformIndex(hunks, range.end);
       range.start = Math.min(transformIndex(hunks, range.start, false), range.end);
+    };
+    const { index, baseLength, lengthChange } = edit;
+    // The undo of a large edit has as many ranges, and an entry touches few of them.
+    for (const range of this.#ranges) {
+      if (range.otherStart > index + baseLength) {
+        range.otherStart += lengthChange;
+        range.start += lengthChange;
+        range.end += lengthChange;
+      } else if (range.end >= index) {
+        range.otherStart = transformIndex(hunks, range.otherStart);
+        moveRange(range);
+      }
     }
+    this.#substitutes.forEach(moveRange);
   }
 
-  /** Call after the copy and the ranges have followed the remote `edit`. Returns the deletion of the text that it repeats. */
-  findDuplicates(author: Author, edit: Edit): Edit | null {
+  /**
+   * Call after the copy and the ranges have followed the remote `edit`. Returns the deletion of the text that it repeats.
+   *
+   * @param sharedText what the remote entry deleted, if a pending edit deleted some of that too
+   */
+  findDuplicates(author: Author, edit: Edit, sharedText = ""): Edit | null {
     if (this.#ranges.length + this.#substitutes.length === 0) return null;
     const { user } = author;
     const hunksByEnd = new Map(getHunks(edit).map((hunk) => [hunk.resultIndex + hunk.text.length, hunk]));
@@ -99,8 +131,12 @@ export class RestoredRanges {
       return hunk !== undefined && hunk.resultIndex + hunk.text.length >= start;
     };
     const deletion = new Delta();
+    const duplicateEnds: number[] = [];
     let index = 0;
-    for (const range of this.#ranges) {
+    const resultEnd = edit.index + edit.baseLength + edit.lengthChange;
+    const firstIndex = findPartitionIndex(this.#ranges, ({ start }) => start < edit.index);
+    const endIndex = findPartitionIndex(this.#ranges, ({ start }) => start <= resultEnd);
+    for (const range of this.#ranges.slice(firstIndex, endIndex)) {
       const { start, end } = range;
       const hunk = hunksByEnd.get(start);
       if (hunk === undefined || hunk.text === "" || start === end) continue;
@@ -116,12 +152,17 @@ export class RestoredRanges {
         index = end;
         this.#listener.forgetWords({ start: hunk.resultIndex, end });
         if (!isRestore) this.watchSubstitute({ user, start: hunk.resultIndex, end: start });
+        if (areRunsEqual(this.#readCopy(hunk.resultIndex, start), this.#readCopy(start, end))) {
+          this.#listener.addAgreedRange({ user, start: hunk.resultIndex, end: start });
+        }
+        duplicateEnds.push(end);
       } else {
         range.otherStart = Math.min(range.otherStart, hunk.resultIndex);
         range.otherUser = user;
         range.hasOtherPassage ||= hunk.text.length > 1 && !replacesStoredText(range);
       }
     }
+    if (index > 0 && sharedText !== "") this.#reportReinsertedText(user, duplicateEnds, sharedText);
     return index === 0 ? null : Edit.fromOps(deletion.ops);
   }
 
@@ -155,6 +196,18 @@ export class RestoredRanges {
   clear(): void {
     this.#ranges = [];
     this.#substitutes = [];
+  }
+
+  /** Without its duplicate, a pending insert that continues at one of `indexes` reads as a wording, which ends the owner's mark. */
+  #reportReinsertedText(user: string, indexes: readonly number[], deletedText: string): void {
+    const hunks = getHunks(Edit.composeAll(this.#state.getUnsavedEdits()));
+    for (const start of indexes) {
+      const hunk = hunks[findPartitionIndex(hunks, ({ resultIndex }) => resultIndex < start) - 1];
+      const text = hunk?.text.slice(start - hunk.resultIndex) ?? "";
+      if (text !== "" && haveCommonWord(text, deletedText)) {
+        this.#listener.reportCollision({ user, start, end: start + text.length });
+      }
+    }
   }
 
   #readText(start: number, end: number): string {

@@ -2,6 +2,7 @@ import type { Edit, RangeReader } from "../delta/edit.js";
 import { transformRange, type Hunk, type Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import { endsWithWord, hasWord, measureWordExtents, startsWithWord } from "../delta/words.js";
+import { WATCH_MILLIS } from "../sync/originals.js";
 
 const MAX_WORD_LENGTH = 32;
 const INHERITED_FLAGS = [
@@ -32,10 +33,16 @@ export function deletesWordsOrEmptyLine({ from, to }: Hunk, readBase: RangeReade
   return text === "\n\n" || (startsWithWord(text.slice(from - to)) && endsWithWord(text));
 }
 
+/** A dead key or an input method replaces the keys that were just typed by other characters than ASCII. */
+export function mayBeComposition({ from, to, text }: Hunk): boolean {
+  return from < to && to - from <= MAX_WORD_LENGTH && text.length <= MAX_WORD_LENGTH && /^\P{ASCII}+$/u.test(text);
+}
+
 /** A word that this user has just changed or had selected, and what other users have done to it since. */
 export class WatchedWord implements Range {
   /** The last user who changed the word, or who typed within one character of it. */
   otherUser: string | null = null;
+  otherChangedAtMillis = -Infinity;
   /** Whether another user has changed the word. */
   isTouched = false;
   isReported = false;
@@ -68,6 +75,10 @@ export class WatchedWord implements Range {
 
   get hasOtherText(): boolean {
     return this.other.start < this.other.end;
+  }
+
+  get followsOtherText(): boolean {
+    return this.hasOtherText && this.other.start < this.own.start && this.own.start <= this.other.end;
   }
 
   transform(edit: Edit): void {
@@ -124,12 +135,22 @@ export class WatchedWord implements Range {
     return this.isConcurrent && this.hasOwnDeletion && this.own.start < this.own.end && this.hasOtherText;
   }
 
+  /** Returns whether both users have only typed in the word, and the other's next keys may still separate their texts. */
+  mayBeSeparated(nowMillis: number): boolean {
+    return (
+      !this.hasOwnDeletion &&
+      !this.hasOtherDeletion &&
+      nowMillis - this.otherChangedAtMillis < WATCH_MILLIS &&
+      nowMillis - this.changedAtMillis < 2 * WATCH_MILLIS
+    );
+  }
+
   /** Returns whether `typedText` may continue this user's text to a label or a list item, as in `4. ` and `10, `. */
   mayBeListItem(typedText: string, readCopy: RangeReader): boolean {
-    const { own, other, start } = this;
+    const { own, start } = this;
     if (this.hasOtherDeletion) return false;
     if (/^\s/u.test(typedText)) return /[.,]$/u.test(getRunText(readCopy(own.start, own.end)));
-    return own.start === start || (other.start === start && own.start <= other.end);
+    return own.start === start || this.followsOtherText;
   }
 
   /** Returns whether the word now reads as none of its users wrote it. */

@@ -1,5 +1,5 @@
 import type { Edit } from "../delta/edit.js";
-import { getHunks, transformRange, type Hunk, type Range } from "../delta/hunks.js";
+import { getHunks, transformIndex, transformRange, type Hunk, type Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import { startsWithWord } from "../delta/words.js";
 import type { LocalCopy } from "../document/local-copy.js";
@@ -11,7 +11,7 @@ import type { Overlap } from "../types.js";
 import type { Step } from "../undo/span.js";
 import { Timer } from "../util/timer.js";
 import { JunctionWatcher } from "./junction-watcher.js";
-import { deletesWordsOrEmptyLine, findChangedWords, WatchedWord } from "./watched-word.js";
+import { deletesWordsOrEmptyLine, findChangedWords, mayBeComposition, WatchedWord } from "./watched-word.js";
 
 const MAX_WORD_COUNT = 8;
 /** Other typists matter only this close to a watched word or the selection. */
@@ -33,6 +33,8 @@ export class WordWatcher {
   readonly #timer = new Timer(() => this.#settleWords());
   /** When each nearby client last inserted text. A Backspace soon afterwards corrects its own typing. */
   readonly #typedAtMillis = new WeakMap<Author | WordWatcher, number>();
+  /** Those whose event has not been emitted. */
+  readonly #queuedOverlaps: Overlap[] = [];
   /** From the least recently changed. */
   #words: WatchedWord[] = [];
   #selection: Range | null = null;
@@ -54,12 +56,16 @@ export class WordWatcher {
   trackLocalEdit(edit: Edit, queueEdit: () => number): void {
     const nowMillis = performance.now();
     const length = this.#copy.getLength();
-    const hunks = getHunks(edit).slice(0, MAX_WORD_COUNT);
-    const added = hunks.map((hunk) => {
-      const { start, end } = findChangedWords(hunk, this.#copy.readRange, length);
-      const own = { start: hunk.resultIndex, end: hunk.resultIndex + hunk.text.length };
+    const hunks = getHunks(edit);
+    const added = hunks.slice(0, MAX_WORD_COUNT).map((hunk) => {
+      const { from, to, text, resultIndex } = hunk;
+      const own = { start: resultIndex, end: resultIndex + text.length };
+      // The edit's other hunks may change these words too.
+      const words = findChangedWords({ ...hunk, resultIndex: from }, this.#copy.readRange, length);
+      const start = Math.min(transformIndex(hunks, words.start, false), own.start);
+      const end = Math.max(transformIndex(hunks, words.end - text.length + to - from), own.end);
       const word = new WatchedWord(start, end, own, 0, nowMillis);
-      word.hasOwnDeletion = hunk.from < hunk.to && !this.#isCorrection(this, hunk, nowMillis);
+      word.hasOwnDeletion = from < to && !this.#isCorrection(this, hunk, nowMillis);
       word.isJoinable = hunk.text !== "" || deletesWordsOrEmptyLine(hunk, this.#copy.readRange);
       for (const earlier of [...this.#words]) this.#prepareWord(earlier, hunk);
       return word;
@@ -70,6 +76,7 @@ export class WordWatcher {
     for (const word of added) {
       word.clientSeq = clientSeq;
       this.#addWord(word);
+      if (word.hasCollided(this.#copy.readRange, this.#copy.getLength())) this.#state.originals.announceMark();
     }
   }
 
@@ -102,12 +109,14 @@ export class WordWatcher {
     // These words would be marked again when they settle, also after the step was reverted.
     if (step !== undefined) this.forgetEnclosedWords(overlap);
     this.#listener.handleCollision(overlap, step);
-    queueMicrotask(() => this.#listener.handleOverlap(overlap));
+    this.#queuedOverlaps.push(overlap);
+    queueMicrotask(() => this.#listener.handleOverlap(this.#queuedOverlaps.shift()!));
   }
 
   transformWords(edit: Edit): void {
     this.#junctions.transformJunctions(edit);
     for (const word of this.#words) word.transform(edit);
+    for (const overlap of this.#queuedOverlaps) transformRange(overlap, edit);
     if (this.#selection !== null) transformRange(this.#selection, edit);
   }
 
@@ -151,6 +160,8 @@ export class WordWatcher {
       // A typist has ended its word, which had run into the following text. The junction watcher decides about a list item.
       const comparesDigits = !word.mayBeListItem(text, this.#copy.readRange);
       if (word.hasCollided(this.#copy.readRange, this.#copy.getLength(), comparesDigits)) this.#settleWord(word);
+      else if (!comparesDigits && word.followsOtherText)
+        this.#junctions.watchJunction({ start: word.own.start, end: word.own.start }, word.otherUser!);
       word.end = from;
       word.forgetOtherText();
     }
@@ -187,7 +198,10 @@ export class WordWatcher {
       const isCorrection = this.#isCorrection(author, hunk, nowMillis);
       for (const word of this.#words) {
         if (from > word.end + 1 || to < word.start - 1) continue;
-        if (this.#isWatchedAndPending(word, nowMillis)) junction ??= this.#findJunction(word, hunk);
+        if (this.#isWatchedAndPending(word, nowMillis)) {
+          junction ??= this.#findJunction(word, hunk);
+          this.#state.originals.announceCollision();
+        }
         const deletedLength = word.countDeletedLength(hunk);
         const joinsText =
           word.joinsText(hunk) ||
@@ -200,6 +214,7 @@ export class WordWatcher {
           word === this.#words.at(-1) && word.isReplacedBy(hunk) && to - from > word.end - word.start;
         word.isMarked &&= !joinsText;
         word.otherUser = author.user;
+        word.otherChangedAtMillis = nowMillis;
         word.isTouched ||= joinsText || (from < word.end && to > word.start);
         // Whoever replaces the whole word has seen it, and may have resolved its conflict.
         if (word.isReplacedBy(hunk)) Object.assign(word, { isConcurrent: false, isContinued: false });
@@ -283,9 +298,13 @@ export class WordWatcher {
     this.#addWord(word);
   }
 
-  #isCorrection(typist: Author | WordWatcher, { from, to, text }: Hunk, nowMillis: number): boolean {
-    const typedAtMillis = this.#typedAtMillis.get(typist) ?? -Infinity;
-    return to - from === 1 && text === "" && nowMillis - typedAtMillis < WATCH_MILLIS;
+  #isCorrection(typist: Author | WordWatcher, hunk: Hunk, nowMillis: number): boolean {
+    if (nowMillis - (this.#typedAtMillis.get(typist) ?? -Infinity) >= WATCH_MILLIS) return false;
+    if (hunk.text === "" && hunk.to - hunk.from === 1) return true;
+    if (typist !== this) return mayBeComposition(hunk);
+    const word = this.#words.at(-1);
+    if (word === undefined || hunk.from < word.own.start || hunk.to !== word.own.end) return false;
+    return mayBeComposition(hunk);
   }
 
   /** The owner checks an edit that is pending for longer, if the cluster's feature level allows it. */
@@ -299,7 +318,7 @@ export class WordWatcher {
   #settleWords(): void {
     const nowMillis = performance.now();
     for (const word of this.#words) {
-      const isRecent = nowMillis - word.changedAtMillis < WATCH_MILLIS;
+      const isRecent = nowMillis - word.changedAtMillis < WATCH_MILLIS || word.mayBeSeparated(nowMillis);
       if (!isRecent && word.clientSeq < this.#state.firstPendingClientSeq) this.#settleWord(word);
     }
     if (this.#words.length === 0) return;

@@ -4,7 +4,7 @@ import { findPartitionIndex } from "../util/binary-search.js";
 import { Delta, type Attributes, type Op } from "./delta.js";
 import { Edit, getOpLength, type RangeReader } from "./edit.js";
 import { readEditedRange } from "./edited-range.js";
-import { getHunks, type Hunk } from "./hunks.js";
+import { getHunks } from "./hunks.js";
 import { getRunText } from "./runs.js";
 import { isLineAttribute } from "./schema.js";
 
@@ -149,13 +149,13 @@ export function readChangedLines(base: Content, edit: Edit): Op[] {
 
 /** The lines of an earlier version that hold a range of the merged content. Methods take merged indexes. */
 class Version {
-  /** Of each edit, from the last to the first. */
-  readonly #hunkLists: Hunk[][];
+  /** From the last to the first. */
+  readonly #edits: readonly Edit[];
   readonly #lines: Line[];
 
   /** `edits` lead from `content` to the merged content. Index -1 stands for a newline before the first line. */
   constructor(content: Content, edits: readonly Edit[], range: { firstIndex: number; lastIndex: number }) {
-    this.#hunkLists = edits.map(getHunks).reverse();
+    this.#edits = edits.toReversed();
     const [first, last] = [this.#revertIndex(range.firstIndex), this.#revertIndex(range.lastIndex)];
     this.#lines = readLines(content, Math.max(first.index, 0), last.index + 1);
   }
@@ -182,12 +182,10 @@ class Version {
   /** Returns the index of a character in this version, or the index at which it was inserted. */
   #revertIndex(mergedIndex: number): { index: number; isInserted: boolean } {
     let [index, isInserted] = [mergedIndex, false];
-    for (const hunks of this.#hunkLists) {
-      const hunk = hunks[findPartitionIndex(hunks, ({ resultIndex }) => resultIndex <= index) - 1];
-      if (hunk === undefined) continue;
-      const offset = index - hunk.resultIndex - hunk.text.length;
-      isInserted ||= offset < 0;
-      index = offset < 0 ? hunk.from : hunk.to + offset;
+    for (const edit of this.#edits) {
+      const origin = edit.findOrigin(index);
+      isInserted ||= origin.isInserted;
+      ({ index } = origin);
     }
     return { index, isInserted };
   }

@@ -28,6 +28,10 @@ function isInWord(text: string, offset: number): boolean {
   return offset >= 0 && WORD_CHARACTER_AT_INDEX.test(text);
 }
 
+export function isWordBoundary(text: string, offset: number): boolean {
+  return !isInWord(text, offset - 1) || !isInWord(text, offset);
+}
+
 export function hasWord(text: string): boolean {
   return WORD_CHARACTER.test(text);
 }
@@ -51,11 +55,10 @@ export function endsWithWord(text: string): boolean {
 export function restoresText(otherText: string, restoredText: string, isVersionRestore: boolean): boolean {
   if (otherText === restoredText) return true;
   if (!isVersionRestore || !hasWord(restoredText)) return false;
-  const isBoundary = (index: number) => !isInWord(otherText, index - 1) || !isInWord(otherText, index);
   for (let count = 0, offset = -1; count < MAX_OCCURRENCE_COUNT; count++) {
     offset = otherText.indexOf(restoredText, offset + 1);
     if (offset < 0) break;
-    if (isBoundary(offset) && isBoundary(offset + restoredText.length)) return true;
+    if (isWordBoundary(otherText, offset) && isWordBoundary(otherText, offset + restoredText.length)) return true;
   }
   return false;
 }

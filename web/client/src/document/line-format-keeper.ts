@@ -1,5 +1,6 @@
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
+import { readEditedRange } from "../delta/edited-range.js";
 import { getHunks, type Range } from "../delta/hunks.js";
 import { changesLines, computeLineFormatRepair, readChangedLines } from "../delta/line-format-repair.js";
 import { getRunText } from "../delta/runs.js";
@@ -13,6 +14,8 @@ export interface LineFormatResult {
   readonly uncertainRange: Range | null;
 }
 
+/** Composing an edit with more ops for each entry that changes lines would make the copy fall behind. */
+const MAX_COMPOSED_OP_COUNT = 256;
 const NO_REPAIR: LineFormatResult = { repair: null, uncertainRange: null };
 
 /** Finds the edit that keeps line formats with their text when a remote entry passes the pending edits. */
@@ -22,6 +25,8 @@ export class LineFormatKeeper {
   readonly #copy: LocalCopy;
   /** The pending edits before their transformation, if the current entry may need a repair. */
   #localEdits: Edit[] | null = null;
+  /** The result of `changesLines` for pending edits. No transformation makes it true. */
+  readonly #changesLinesByEdit = new WeakMap<Edit, boolean>();
   /** While a repair with this user's choice is pending, it outranks another client's repair, which cannot know of it. */
   #lastChoiceClientSeq = 0;
   /** The last newline that this client has logged. `lineStart` follows it in the stored content. */
@@ -47,7 +52,7 @@ export class LineFormatKeeper {
     // The copy reports an entry that reaches past its end.
     if (logged.index + logged.baseLength > length || !changesLines(logged, readRange)) return;
     // A repair reads whole lines, and is only needed if both sides change them.
-    if (this.#composeLineEdits() !== null) this.#localEdits = pendingEdits.map(({ edit }) => edit.clone());
+    if (this.#mayChangeLines()) this.#localEdits = pendingEdits.map(({ edit }) => edit.clone());
   }
 
   /** Call after that transformation, and before the copy applies `logged`. The result applies after `local`. */
@@ -96,6 +101,20 @@ export class LineFormatKeeper {
 
   #transformLastSplit(logged: Edit): void {
     if (this.#lastSplit !== null) this.#lastSplit.lineStart = logged.transformPosition(this.#lastSplit.lineStart);
+  }
+
+  /** Returns false only if the pending edits together neither split, join nor format lines. */
+  #mayChangeLines(): boolean {
+    const edits = this.#state.pendingEdits.map(({ edit }) => edit);
+    if (edits.every(({ ops }) => ops.length <= MAX_COMPOSED_OP_COUNT)) return this.#composeLineEdits() !== null;
+    let readContent = this.#copy.getStoredContent().readRange;
+    return edits.some((edit) => {
+      const readBase = readContent;
+      readContent = (start, end) => readEditedRange(edit, readBase, start, end);
+      const result = this.#changesLinesByEdit.get(edit) ?? changesLines(edit, readBase);
+      this.#changesLinesByEdit.set(edit, result);
+      return result;
+    });
   }
 
   /** Returns the pending edits as one, or null if they neither split, join nor format lines. */

@@ -1,5 +1,6 @@
 import { ConflictList } from "../conflicts/conflict-list.js";
 import type { Mark, UnsentMarks } from "../conflicts/mark.js";
+import type { RestoredRange } from "../conflicts/restored-ranges.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { prepareEdit } from "../delta/prepare-edit.js";
@@ -269,12 +270,17 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#editor.reset();
     this.#conflicts.handleSnapshot();
     this.#reportChange("snapshot", change, this.#state);
+    this.#recordWriter?.prepareRecord();
     this.#startRecovery();
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
   }
 
   readBaseLines(): Op[] | undefined {
     return this.#editor.lineFormats.readBaseLines();
+  }
+
+  listRestoredRanges(): RestoredRange[] {
+    return this.#editor.listRestoredRanges();
   }
 
   getUnsentMarks(): UnsentMarks {

@@ -4,7 +4,8 @@ import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
 import type { OwnMark } from "../conflicts/own-marks.js";
 import { mayLeaveFormatGap } from "../conflicts/format-gaps.js";
 import { PendingChoices } from "../conflicts/pending-choices.js";
-import { RestoredRanges } from "../conflicts/restored-ranges.js";
+import { findOverwrittenConflicts } from "../conflicts/overwritten-conflicts.js";
+import { RestoredRanges, type RestoredRange } from "../conflicts/restored-ranges.js";
 import { WordWatcher } from "../conflicts/word-watcher.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
@@ -15,12 +16,15 @@ import type { Author } from "../protocol/authors.js";
 import { requireArgument } from "../settings.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { OpenOptions, Overlap, SubmitOptions } from "../types.js";
+import { MIN_RECOGNIZED_LENGTH } from "../undo/shared-deletions.js";
 import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "../undo/undo-history.js";
 import { LineFormatKeeper } from "./line-format-keeper.js";
 import type { LocalCopy } from "./local-copy.js";
 
 /** The owner recognizes moved text by at least 12 characters, of which 8 or more are around a short deleted word. */
 const MIN_CUT_LENGTH = 8;
+/** Each of an entry's short deletions is transformed past all pending edits. */
+const MAX_SHARED_DELETION_COUNT = 64;
 
 interface EditOrigin extends Pick<SubmitOptions, "startsEntry" | "insertsFirst"> {
   /** Whether the edit is an undo, a redo or a choice of wording, whose text another user may restore too. */
@@ -70,7 +74,11 @@ export class LocalEditor {
       handleOverlap: (overlap) => listener.handleOverlap(overlap),
       handleCollision: (overlap, step) => conflicts.addCollision(overlap, step),
     });
-    this.#restored = new RestoredRanges(state, copy.readRange, this.watcher);
+    this.#restored = new RestoredRanges(state, copy.readRange, {
+      reportCollision: (overlap) => this.watcher.reportCollision(overlap),
+      forgetWords: (range) => this.watcher.forgetWords(range),
+      addAgreedRange: (range) => conflicts.addAgreedRange(range),
+    });
     this.#choices = new PendingChoices(state, copy, (overlap) => this.watcher.reportCollision(overlap));
     this.#state = state;
     this.#copy = copy;
@@ -90,8 +98,10 @@ export class LocalEditor {
   applyHistoryStep(direction: UndoDirection): Delta | null {
     const application = this.history.applyStep(direction, (edit) => this.#listener.validateEdit({ ops: edit.toOps() }));
     if (application === null) return null;
-    const { step, edit, overlaps, substitutes } = application;
+    const { step, edit, substitutes } = application;
     const { ownMarks } = this.#conflicts;
+    const conflicts = this.#conflicts.getConflicts().filter((conflict) => !ownMarks.hasStepMark(step, conflict));
+    const overlaps = [...application.overlaps, ...findOverwrittenConflicts(conflicts, application, this.#state.user)];
     const unchangedMarks = ownMarks.listUnchangedMarks();
     if (!edit.isEmpty) {
       const precedesMark = overlaps.length > 0;
@@ -100,7 +110,8 @@ export class LocalEditor {
     for (const overlap of edit.isEmpty ? overlaps : [...overlaps, ...ownMarks.takeRetractedMarks(step)]) {
       this.watcher.reportCollision(overlap, step);
     }
-    for (const substitute of substitutes) {
+    for (const { isExact, ...substitute } of substitutes) {
+      if (isExact && overlaps.length === 0) this.#conflicts.addAgreedRange(substitute);
       this.watcher.forgetEnclosedWords(substitute);
       this.#restored.watchSubstitute(substitute);
     }
@@ -156,14 +167,20 @@ export class LocalEditor {
     }
     if (logged.deletedLength > local.deletedLength) this.#checkSharedCut(local);
     const deletedText = local.deletedLength > 0 ? readDeletedText(logged, this.#copy.getStoredContent().readRange) : "";
+    const sharedText =
+      logged.deletedLength > local.deletedLength
+        ? readDeletedText(logged, this.#copy.getStoredContent().readRange)
+        : "";
     this.#copy.applyEntry(logged);
-    this.history.recordRemoteEdit(local, deletedText, author);
+    const reinserted = this.history.recordRemoteEdit(local, deletedText, author);
     this.#followEdit(local, author);
+    if (sharedText !== "") this.#recordSharedDeletions(logged, sharedText, author.user);
     this.#choices.handleRemoteEntry(author.user, logged);
     this.watcher.handleRemoteEntry(author, logged, local);
+    for (const overlap of reinserted) this.watcher.reportCollision(overlap);
     const collision = findDisplacedAppend(this.#copy, logged, this.#state.pendingEdits) ?? uncertainRange;
     if (collision !== null) this.watcher.reportCollision({ user: author.user, ...collision });
-    const duplicates = this.#restored.findDuplicates(author, local);
+    const duplicates = this.#restored.findDuplicates(author, local, sharedText);
     if ((duplicates === null && repair === null) || !this.#listener.isEditable) return local;
     if (duplicates !== null && repair !== null) Edit.transformPair(duplicates.clone(), repair);
     const correction = Edit.composeAll([duplicates ?? [], repair ?? []].flat());
@@ -179,6 +196,10 @@ export class LocalEditor {
     this.#restored.removeRangesBefore(this.#state.firstPendingClientSeq);
   }
 
+  listRestoredRanges(): RestoredRange[] {
+    return this.#restored.listRanges();
+  }
+
   handleBatchEnd(): void {
     this.watcher.handleBatchEnd();
     this.#restored.handleBatchEnd();
@@ -192,10 +213,29 @@ export class LocalEditor {
     this.#choices.clear();
   }
 
-  /** Call if a pending edit and `local` delete the same text. If one is a cut, its paste would revert the other. */
+  /** Call if a pending edit and `local` delete the same text. The paste or the undo of one would revert the other. */
   #checkSharedCut(local: Edit): void {
     const edits = [local, ...this.#state.pendingEdits.map(({ edit }) => edit)];
-    if (edits.some(({ deletedLength }) => deletedLength >= MIN_CUT_LENGTH)) this.#state.originals.requestCheck();
+    // Two replacements are marked by the word watcher.
+    const hasPureDeletion =
+      local.insertedLength === 0 || edits.slice(1).every(({ insertedLength }) => insertedLength === 0);
+    if (hasPureDeletion || edits.some(({ deletedLength }) => deletedLength >= MIN_CUT_LENGTH))
+      this.#state.originals.requestCheck();
+  }
+
+  /** `deletedText` is all that `logged` deletes. The pending edits must be transformed past `logged`. */
+  #recordSharedDeletions(logged: Edit, deletedText: string, user: string): void {
+    let offset = 0;
+    const deletions = getHunks(logged)
+      .map(({ from, to, resultIndex }) => ({ resultIndex, text: deletedText.slice(offset, (offset += to - from)) }))
+      .filter(({ text }) => text !== "" && text.trim().length < MIN_RECOGNIZED_LENGTH);
+    for (const { resultIndex, text } of deletions.slice(0, MAX_SHARED_DELETION_COUNT)) {
+      const index = this.#state.pendingEdits.reduce(
+        (position, { edit }) => transformWindowIndex(edit, position),
+        resultIndex,
+      );
+      this.history.recordSharedDeletion(index, text, user);
+    }
   }
 
   #followEdit(edit: Edit, author: Author | null): void {
@@ -233,6 +273,13 @@ function insertsIntoWord(edit: Edit, range: Range, readCopy: RangeReader): boole
         index > 0 &&
         isOneWord(getRunText(readCopy(index - 1, index + 1))),
     );
+}
+
+/** Like `edit.transformPosition(index)`, but visits only the ops that touch `index`. */
+function transformWindowIndex(edit: Edit, index: number): number {
+  if (edit.isEmpty || index < edit.index || index > edit.index + edit.baseLength) return edit.transformPosition(index);
+  const window = edit.findWindow(new Edit(index, [], 0, 0, 0));
+  return window.shift + window.edit.transformPosition(index);
 }
 
 function readDeletedText(edit: Edit, readBase: RangeReader): string {

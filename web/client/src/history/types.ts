@@ -84,6 +84,9 @@ export interface DocumentHistory {
 }
 
 export interface FreezeOptions extends AbortOptions {
-  /** Freezes the passages of open conflicts as they read. Default: false, which rejects with the code `open_conflicts`. */
-  ignoreConflicts?: boolean;
+  /**
+   * The IDs of the open conflicts whose passages are frozen as they read, or true for all, including those that arrive
+   * meanwhile. Any other open conflict rejects with the code `open_conflicts`. Default: false.
+   */
+  ignoreConflicts?: boolean | readonly string[];
 }

@@ -13,4 +13,5 @@ export const FEATURE_LEVELS = {
   presenceLists: 3,
   stableHeartbeatInterval: 3,
   provisionalOriginals: 4,
+  sharedDeletionMarks: 4,
 } as const;

@@ -1,4 +1,5 @@
 import type { UnsentMarks } from "../conflicts/mark.js";
+import type { RestoredRange } from "../conflicts/restored-ranges.js";
 import type { Op } from "../delta/delta.js";
 
 /** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
@@ -23,6 +24,8 @@ export interface StoredEdits extends Partial<UnsentMarks> {
   readonly heldOriginal?: Uint8Array;
   /** The stored lines that `edits` split, join or format, with retains for all other content. */
   readonly baseLines?: readonly Op[];
+  /** The text that undos and choices of wording among `edits` insert, in the version after `edits`. */
+  readonly restoredRanges?: readonly RestoredRange[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];
 }
 
@@ -45,6 +48,8 @@ export interface AbandonedRecord {
 
 /** Durable storage for unsaved edits, shared by any number of tabs or processes. */
 export interface EditStore {
+  /** Whether `createRecord` is called when a document opens, instead of at its first edit. The record may stay unwritten. */
+  readonly createsRecordAtOpen?: boolean;
   /** Locks a new, empty record. */
   createRecord(user: string, documentId: string): Promise<RecordLock>;
   /** Locks and returns every record of `user` and `documentId` that nobody holds. */

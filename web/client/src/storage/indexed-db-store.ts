@@ -22,6 +22,8 @@ interface Tombstone {
  * the tab closes or crashes. Web Locks need a secure context: HTTPS or localhost.
  */
 export class IndexedDbStore implements EditStore {
+  /** A lock request may leave a busy tab only after its first key is in localStorage, where another tab would claim it. */
+  readonly createsRecordAtOpen = true;
   readonly #databaseName: string;
   #database: Promise<Database> | null = null;
   #hasPrunedTombstones = false;

@@ -1,4 +1,5 @@
 import type { UnsentMarks } from "../conflicts/mark.js";
+import type { RestoredRange } from "../conflicts/restored-ranges.js";
 import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
@@ -12,6 +13,7 @@ export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
   readBaseLines(): Op[] | undefined;
+  listRestoredRanges(): RestoredRange[];
   getRejections(): readonly Rejection[];
   getUnsentMarks(): UnsentMarks;
 }
@@ -43,6 +45,12 @@ export class RecordWriter {
     this.#state = state;
     this.#source = source;
     this.#removeUnloadListener = platform.addUnloadListener?.(() => void this.#flushRecord());
+  }
+
+  /** Call once the user is known. */
+  prepareRecord(): void {
+    // The first write repeats a failed request, and reports its failure.
+    if (this.#store.createsRecordAtOpen && !this.#isClosed) this.#acquireLock().catch(() => undefined);
   }
 
   /** Writes the current or a later state, and resolves with whether that succeeded. */
@@ -142,6 +150,7 @@ export class RecordWriter {
       originals: pendingEdits.map(({ originals }) => originals),
       heldOriginal: this.#state.originals.encodeHeldOriginal(),
       baseLines: this.#source.readBaseLines(),
+      restoredRanges: this.#source.listRestoredRanges(),
       marks,
       collisions: pendingEdits.length > 0 ? collisions : [],
       rejections: rejections.map(({ code, message, deltas }) => ({

@@ -1,4 +1,4 @@
-import { createMark, transformMark, type Mark } from "../conflicts/mark.js";
+import { createMark, createMarkId, transformMark, type Mark } from "../conflicts/mark.js";
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { areEditsEqual, containsEdit } from "../delta/remainder.js";
@@ -8,11 +8,12 @@ import type { Platform } from "../platform/platform.js";
 import type { Settings } from "../settings.js";
 import { Session } from "../sync/session.js";
 import { SyncState } from "../sync/sync-state.js";
-import type { Rejection, Role } from "../types.js";
+import type { Overlap, Rejection, Role } from "../types.js";
 import { Deferred } from "../util/deferred.js";
 import { Timer } from "../util/timer.js";
 import { createRandomId } from "../util/random.js";
 import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
+import { RecoveredDuplicates, VerifiedDeletion } from "./recovered-duplicates.js";
 import { RecoveredLineFormats } from "./recovered-line-formats.js";
 import type { StoreMonitor } from "./store-monitor.js";
 
@@ -154,15 +155,26 @@ export class Recovery {
     }
   }
 
-  /** Resolves with null if every edit is saved, and then adds the marks of the record's collisions to `marks`. */
-  async #saveEdits(record: StoredEdits, marks: Mark[], isFollowUp = false): Promise<Rejection | null> {
+  /**
+   * Resolves with null if every edit is saved, and then adds the marks of the record's collisions to `marks`.
+   *
+   * @param deletion applies after the edits of `record`, and is saved once their entries show that no missed one touches it
+   */
+  async #saveEdits(
+    record: StoredEdits,
+    marks: Mark[],
+    isFollowUp = false,
+    deletion?: VerifiedDeletion,
+  ): Promise<Rejection | null> {
     const state = restoreState(record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
     const outcome = new Deferred<Rejection | null>();
     const savedEdits: Edit[] = [];
     let lineFormats = record.baseLines && new RecoveredLineFormats(state, record.baseLines);
-    const collisions = structuredClone(record.collisions ?? []);
+    const collisions = structuredClone([...(record.collisions ?? [])]);
+    const addCollision = (overlap: Overlap) => collisions.push({ ...overlap, id: createMarkId() });
+    let duplicates = record.restoredRanges && new RecoveredDuplicates(state, record.restoredRanges, addCollision);
     let headSeqAtOpen: number | undefined;
     const lastEdit = state.pendingEdits.at(-1)!;
     const storedOriginalsBytes = lastEdit.originals.length;
@@ -181,14 +193,17 @@ export class Recovery {
         if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
       },
       prepareRemoteEntry: (logged) => lineFormats?.prepareRemoteEntry(logged),
-      handleRemoteEntry(_author, logged, local) {
+      handleRemoteEntry(author, logged, local) {
         lineFormats?.handleRemoteEntry(logged, local);
         for (const collision of collisions) transformMark(collision, local);
+        duplicates?.handleRemoteEntry(author, local);
+        deletion?.handleRemoteEntry(local);
       },
       handleOwnEntry(logged, expected) {
         // The repair's indexes do not include what a later revision has added.
         if (areEditsEqual(logged, expected)) lineFormats?.handleOwnEntry(logged);
-        else lineFormats = undefined;
+        else lineFormats = duplicates = undefined;
+        duplicates?.handleOwnEntry(state.seq < headSeqAtOpen!);
         const isLast = state.pendingEdits.length === 0;
         // Typing joins only the last edit, so only its entry can be a later revision than the record's.
         if (!(isLast ? containsEdit(logged, expected) : areEditsEqual(logged, expected))) {
@@ -215,12 +230,21 @@ export class Recovery {
     if (rejection === null) for (const collision of collisions) marks.push(createMark(collision, state.seq));
     if (rejection !== null || this.#isClosed) return rejection;
     const { user, generation, resumeToken, seq } = state;
-    const repair = lineFormats?.repair.toOps() ?? [];
+    let nextDeletion: VerifiedDeletion | undefined;
+    if (duplicates?.needsVerification) {
+      if (lineFormats) Edit.transformPair(lineFormats.repair.clone(), duplicates.deletion);
+      if (!duplicates.deletion.isEmpty) nextDeletion = new VerifiedDeletion(duplicates.deletion);
+      duplicates = undefined;
+    }
+    if (duplicates && lineFormats) Edit.transformPair(duplicates.deletion.clone(), lineFormats.repair);
+    const repair = Edit.composeAll(
+      [duplicates?.deletion ?? deletion?.edit ?? [], lineFormats?.repair ?? []].flat(),
+    ).toOps();
     // An edit that the closed tab had sent already was logged without the originals that this recovery took.
     const originals = lastEdit.originals.subarray(
       seq <= headSeqAtOpen! && !isFollowUp ? storedOriginalsBytes : Infinity,
     );
-    if (repair.length === 0 && originals.length === 0) return null;
+    if (repair.length === 0 && originals.length === 0 && nextDeletion === undefined) return null;
     const followUp = {
       user,
       generation,
@@ -231,7 +255,12 @@ export class Recovery {
       rejections: [],
     };
     // Its rejection loses no text, so it is not reported.
-    await this.#saveEdits({ ...followUp, formatVersion: 3, clientId: createRandomId(), firstClientSeq: 1 }, [], true);
+    await this.#saveEdits(
+      { ...followUp, formatVersion: 3, clientId: createRandomId(), firstClientSeq: 1 },
+      [],
+      true,
+      nextDeletion,
+    );
     return null;
   }
 }

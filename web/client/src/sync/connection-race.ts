@@ -29,6 +29,8 @@ export class ConnectionRace {
   readonly #timer = new Timer(() => this.startAttempt());
   #handshakeMillis = MIN_STAGGER_MILLIS;
   #timeoutCount = 0;
+  /** The last attempt that got the full timeout. */
+  #primaryAttempt: Connection | null = null;
   #resumesUpload = false;
 
   constructor(handler: RaceHandler) {
@@ -50,11 +52,13 @@ export class ConnectionRace {
     const roundCount = Math.floor(this.#timeoutCount / MAX_ATTEMPT_COUNT);
     const timeoutMillis = Math.min(MIN_UPGRADE_TIMEOUT_MILLIS * 2 ** roundCount, MAX_UPGRADE_TIMEOUT_MILLIS);
     // Additional attempts give up sooner, so that three silent gateways do not hold every slot for that long.
+    const isPrimary = !this.attempts.some((attempt) => attempt === this.#primaryAttempt);
     const connection = this.#handler.openConnection(
       this.attempts.map(({ url }) => url),
-      this.attempts.length === 0 ? timeoutMillis : timeoutMillis / 2,
+      isPrimary ? timeoutMillis : timeoutMillis / 2,
     );
     if (connection === null) return;
+    if (isPrimary) this.#primaryAttempt = connection;
     this.attempts = [...this.attempts, connection];
     const staggerMillis = this.#resumesUpload
       ? UPLOAD_STAGGER_MILLIS

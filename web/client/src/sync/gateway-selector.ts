@@ -38,6 +38,8 @@ export class GatewaySelector {
   #triedUrls: readonly string[] = [];
   #returnFailureCount = 0;
   #redirectCount = 0;
+  /** Whether the next `return` follows a redirect at once, instead of the return delay. */
+  #isFollowingRedirect = false;
   #lostComparisonCount = 0;
   #hasReturnedSinceLoss = false;
 
@@ -65,7 +67,10 @@ export class GatewaySelector {
    */
   selectUrl(reason: Reason, pendingUrls: readonly string[], isConnected: boolean): string | undefined {
     if (reason === "return") {
-      this.#hasReturnedSinceLoss = true;
+      if (!this.#isFollowingRedirect) {
+        this.#hasReturnedSinceLoss = true;
+        this.#redirectCount = 0;
+      }
       return pendingUrls.length === 0 ? this.#preferredUrl : undefined;
     }
     let avoidedUrls = [...new Set([...this.#triedUrls, this.#currentUrl])];
@@ -89,6 +94,7 @@ export class GatewaySelector {
   }
 
   handleOpened(url: string): void {
+    this.#isFollowingRedirect = false;
     this.#currentUrl = url;
     if (this.isAtPreferredUrl) this.#returnFailureCount = 0;
   }
@@ -111,7 +117,9 @@ export class GatewaySelector {
       this.#currentUrl = resolvedUrls[0] ?? this.#currentUrl;
     }
     if (followsRoute) this.#preferUrl(this.#redirectUrl ?? this.#currentUrl);
-    return followsRoute && this.#redirectUrl !== undefined && ++this.#redirectCount <= MAX_REDIRECT_COUNT;
+    this.#isFollowingRedirect =
+      followsRoute && this.#redirectUrl !== undefined && ++this.#redirectCount <= MAX_REDIRECT_COUNT;
+    return this.#isFollowingRedirect;
   }
 
   /** A further loss counts only after an attempt to return. Otherwise a fault of the other gateway sent the client back. */
@@ -130,6 +138,7 @@ export class GatewaySelector {
 
   /** Prefers another gateway once the preferred one seems to have been removed. */
   handleReturnFailure(): void {
+    this.#isFollowingRedirect = false;
     if (this.isAtPreferredUrl || ++this.#returnFailureCount < MAX_RETURN_FAILURE_COUNT) return;
     this.#preferUrl(this.#redirectUrl ?? this.#currentUrl);
   }

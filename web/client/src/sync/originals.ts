@@ -40,6 +40,11 @@ export class Originals {
     this.#announcingEdits.add(this.#state.pendingEdits.at(-1)!);
   }
 
+  /** Does the same for each pending edit that is sent from now on. The owner cannot see that this copy has transformed it. */
+  announceCollision(): void {
+    for (const pendingEdit of this.#state.pendingEdits) this.#announcingEdits.add(pendingEdit);
+  }
+
   prepareRemoteEntry(logged: Edit): void {
     this.#reportIfLate();
     const { pendingEdits, seq, featureLevel } = this.#state;
@@ -64,8 +69,18 @@ export class Originals {
     if (this.#held !== null && clientSeq === this.#held.firstClientSeq + this.#held.edits.length - 1) this.#held = null;
   }
 
-  /** Returns what travels with `pendingEdit`. The later edits may never arrive, so it takes a provisional copy of their originals. */
+  /** Returns what travels with `pendingEdit`. */
   collectOriginals(pendingEdit: PendingEdit): Uint8Array {
+    const originals = this.#addProvisionalCopies(pendingEdit);
+    return this.#announcingEdits.has(pendingEdit) &&
+      this.#state.featureLevel >= FEATURE_LEVELS.originals &&
+      ANNOUNCEMENT.length + originals.length <= MAX_ORIGINALS_BYTES
+      ? new ByteWriter().writeRaw(ANNOUNCEMENT).writeRaw(originals).toBytes()
+      : originals;
+  }
+
+  /** The edits after `pendingEdit` may never arrive, so it takes a provisional copy of their originals. */
+  #addProvisionalCopies(pendingEdit: PendingEdit): Uint8Array {
     if (this.#state.featureLevel < FEATURE_LEVELS.provisionalOriginals) return pendingEdit.originals;
     let writer: ByteWriter | null = null;
     let remainingBytes = Math.min(PART_BYTES, MAX_ORIGINALS_BYTES - 1 - pendingEdit.originals.length);
@@ -75,10 +90,7 @@ export class Originals {
       writer.writeRaw(originals);
       remainingBytes -= originals.length;
     }
-    const originals = writer?.toBytes() ?? pendingEdit.originals;
-    return this.#announcingEdits.has(pendingEdit) && ANNOUNCEMENT.length + originals.length <= MAX_ORIGINALS_BYTES
-      ? new ByteWriter().writeRaw(ANNOUNCEMENT).writeRaw(originals).toBytes()
-      : originals;
+    return writer?.toBytes() ?? pendingEdit.originals;
   }
 
   /** Call when the pending edits are renumbered or lost. */

@@ -1,11 +1,12 @@
 // Applies edits of the local copy to its spans. No edit visits a span that it does not touch.
 import { Delta, type Attributes } from "../delta/delta.js";
 import { getOpLength, type Edit, type RangeReader } from "../delta/edit.js";
+import { isLineAttribute } from "../delta/schema.js";
 import { endsWithWord, startsWithWord } from "../delta/words.js";
 import { isVersionRestore, type Author } from "../protocol/authors.js";
+import { MAX_WORD_DISTANCE, readWordAfter, readWordBefore } from "./changed-context.js";
 import type { SpanList } from "./span-list.js";
 import { countSpan, createPlainSpan, isPlain, type Interference, type Span, type Step } from "./span.js";
-import { hasSemanticFormat } from "./step-format-gaps.js";
 
 /** Adds `edit` to `step`. `readBase` reads the content before it. */
 export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: RangeReader): void {
@@ -13,7 +14,9 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
   for (const op of getOpsWithDeletesFirst(edit)) {
     const length = getOpLength(op);
     if (op.insert !== undefined) {
-      const span = { ...createPlainSpan(length), toggles: [step] };
+      const span = Object.assign(createPlainSpan(length), readWords(readBase, baseIndex, baseIndex), {
+        toggles: [step],
+      });
       list.insertSpan(list.splitAtIndex(index), span);
       countSpan(span, 1);
     } else if (op.delete !== undefined) {
@@ -21,7 +24,7 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
       // Later spans come first, so that removing one leaves the other indexes valid.
       for (const spanIndex of list.isolateRange(index, index + length).reverse()) {
         const start = end - list.spans[spanIndex]!.length;
-        deleteSpan(list, step, spanIndex, readBase(start, end));
+        deleteSpan(list, step, spanIndex, { deletedRuns: readBase(start, end), ...readWords(readBase, start, end) });
         end = start;
       }
     } else if (op.attributes !== undefined) {
@@ -41,7 +44,12 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
 export function followEdit(list: SpanList, edit: Edit, author: Author | null, tick: number): void {
   const spanIndex = list.findSpanIndex(edit.index);
   const span = list.spans[spanIndex]!;
-  if (edit.index + edit.baseLength < list.foundStart + span.length && isPlain(span)) {
+  const offset = edit.index - list.foundStart;
+  const remainingLength = span.length - offset - edit.baseLength;
+  if (remainingLength > 0 && isPlain(span)) {
+    if (author !== null && Math.min(offset, remainingLength) <= MAX_WORD_DISTANCE) {
+      span.nearChange = { user: author.user, tick, isRestore: false };
+    }
     list.resizeSpan(spanIndex, edit.lengthChange);
     return;
   }
@@ -49,11 +57,9 @@ export function followEdit(list: SpanList, edit: Edit, author: Author | null, ti
   let index = edit.index;
   for (const op of getOpsWithDeletesFirst(edit)) {
     const length = getOpLength(op);
-    if (op.insert !== undefined)
-      followInsert(list, index, op.insert as string, { ...origin, hasDeletedContext: false });
-    else if (op.delete !== undefined) followDelete(list, index, index + length, { ...origin, hasDeletedContext: true });
-    else if (op.attributes !== undefined)
-      followFormat(list, index, index + length, op.attributes, { ...origin, hasDeletedContext: false });
+    if (op.insert !== undefined) followInsert(list, index, op.insert as string, origin);
+    else if (op.delete !== undefined) followDelete(list, index, index + length, origin);
+    else if (op.attributes !== undefined) followFormat(list, index, index + length, op.attributes, origin);
     if (op.delete === undefined) index += length;
   }
   list.compactIfNeeded();
@@ -70,7 +76,11 @@ function getOpsWithDeletesFirst({ ops, insertedLength, deletedLength }: Edit): E
   return reordered;
 }
 
-function deleteSpan(list: SpanList, step: Step, spanIndex: number, deletedRuns: Span["deletedRuns"]): void {
+function readWords(readBase: RangeReader, start: number, end: number): Partial<Span> {
+  return { wordBefore: readWordBefore(readBase, start), wordAfter: readWordAfter(readBase, end) };
+}
+
+function deleteSpan(list: SpanList, step: Step, spanIndex: number, tombstone: Partial<Span>): void {
   const span = list.spans[spanIndex]!;
   countSpan(span, -1);
   list.resizeSpan(spanIndex, -span.length);
@@ -78,7 +88,7 @@ function deleteSpan(list: SpanList, step: Step, spanIndex: number, deletedRuns: 
     list.removeSpan(spanIndex);
     return;
   }
-  Object.assign(span, { deletedRuns, toggles: [...span.toggles, step], interference: null });
+  Object.assign(span, tombstone, { toggles: [...span.toggles, step], interference: null });
   countSpan(span, 1);
 }
 
@@ -112,26 +122,34 @@ function followInsert(list: SpanList, index: number, text: string, interference:
   const isInside = left?.toggles.some((step) => right.toggles.includes(step)) === true;
   if (left?.deletedRuns === null && (isInside || startsWithWord(text))) left.interference = interference;
   if (right.deletedRuns !== null || isInside || endsWithWord(text)) right.interference = interference;
-  if (left !== undefined) left.adjacentInsert = interference;
-  right.adjacentInsert = interference;
+  if (left !== undefined) left.adjacentInsert = left.nearChange = interference;
+  right.adjacentInsert = right.nearChange = interference;
   if (right.deletedRuns !== null || isPlain(right)) list.resizeSpan(spanIndex, text.length);
   else if (left !== undefined && isPlain(left)) list.resizeSpan(spanIndex - 1, text.length);
   else list.insertSpan(spanIndex, createPlainSpan(text.length));
 }
 
 function followDelete(list: SpanList, start: number, end: number, interference: Interference): void {
-  let spanIndex = list.findSpanIndex(start + 1);
-  for (let spanStart = list.foundStart; spanStart < end;) {
+  const firstIndex = list.findSpanIndex(start);
+  let spanIndex = firstIndex;
+  for (let spanStart = list.foundStart; spanStart <= end; spanIndex++) {
     const span = list.spans[spanIndex]!;
     const spanEnd = spanStart + span.length;
-    if (span.deletedRuns !== null && spanEnd < end) span.interference = interference;
+    span.nearChange = interference;
+    if (span.deletedRuns === null && start < spanEnd && spanStart < end) {
+      for (const step of span.toggles) step.deletion = interference;
+    }
+    if (span.toggles.length > 0) {
+      if (start < spanStart) span.deletionBefore = interference;
+      if (spanEnd < end) span.deletionAfter = interference;
+    }
+    if (span.deletedRuns !== null && start < spanEnd && spanEnd < end) span.interference = interference;
     countSpan(span, -1);
     list.resizeSpan(spanIndex, Math.max(start, spanStart) - Math.min(end, spanEnd));
     countSpan(span, 1);
-    if (span.length === 0 && span.deletedRuns === null) list.removeSpan(spanIndex);
-    else spanIndex++;
     spanStart = spanEnd;
   }
+  list.removeEmptySpans(firstIndex, spanIndex);
 }
 
 /** No step reverts an attribute that another edit has set since. */
@@ -142,10 +160,12 @@ function followFormat(
   attributes: Attributes,
   interference: Interference,
 ): void {
-  if (hasSemanticFormat(attributes)) {
+  const inlineKeys = Object.keys(attributes).filter((key) => !isLineAttribute(key));
+  if (inlineKeys.length > 0) {
+    const changes = Object.fromEntries(inlineKeys.map((key) => [key, interference]));
     for (let spanIndex = list.findSpanIndex(start), index = list.foundStart; index <= end; spanIndex++) {
       const span = list.spans[spanIndex]!;
-      if (!isPlain(span)) span.adjacentFormat = interference;
+      if (!isPlain(span)) span.adjacentFormats = { ...span.adjacentFormats, ...changes };
       index += span.length;
     }
   }

@@ -88,11 +88,31 @@ export class SpanList {
     this.#updateBlock(spanIndex, span!.blockIndex, -span!.length, -1);
   }
 
+  /** Removes the empty spans from `startIndex` to before `endIndex`, except tombstones. It shifts the later spans once. */
+  removeEmptySpans(startIndex: number, endIndex: number): void {
+    let keptIndex = startIndex;
+    for (let spanIndex = startIndex; spanIndex < endIndex; spanIndex++) {
+      const span = this.spans[spanIndex]!;
+      if (span.length === 0 && span.deletedRuns === null) {
+        this.#updateBlock(keptIndex, span.blockIndex, 0, -1);
+      } else {
+        this.spans[keptIndex] = span;
+        this.#lengths[keptIndex++] = span.length;
+      }
+    }
+    this.spans.splice(keptIndex, endIndex - keptIndex);
+    this.#lengths.splice(keptIndex, endIndex - keptIndex);
+  }
+
   /** Moves the first `length` code units of a span to a new one before it. Those of a tombstone become plain. */
   splitSpan(spanIndex: number, length: number): void {
     const span = this.spans[spanIndex]!;
     this.resizeSpan(spanIndex, -length);
-    this.insertSpan(spanIndex, span.deletedRuns === null ? { ...span, length } : createPlainSpan(length));
+    this.insertSpan(
+      spanIndex,
+      span.deletedRuns === null ? { ...span, length, wordAfter: null } : createPlainSpan(length),
+    );
+    if (span.deletedRuns === null) span.wordBefore = null;
   }
 
   /** Makes a span start at `index`, and returns the index of that span, which follows any tombstones there. */

@@ -10,6 +10,12 @@ export class Step {
   isDiscarded = false;
   /** The trimmed text that its only edit inserts, or else deletes. It is equal for a cut and its paste. */
   movedText = "";
+  /** Whether it is on the redo stack. */
+  isUndone = false;
+  /** The last other user who has moved its text, and `isUndone` when that text was deleted. */
+  move: { readonly user: string; readonly isUndone: boolean } | null = null;
+  /** The last deletion of text that it would delete. */
+  deletion: Interference | null = null;
 
   /** @param tick the history's logical time when the step was recorded or last applied */
   constructor(public tick: number) {}
@@ -22,14 +28,18 @@ export interface FormatChange {
   readonly current: Attributes;
 }
 
-/** The last edit outside the history that wrote in or beside a span, or deleted the text on both sides of it. */
+/** An edit outside the history that changed text in or beside a span. */
 export interface Interference {
   /** Null for this copy's own edit. */
   readonly user: string | null;
   readonly tick: number;
-  readonly hasDeletedContext: boolean;
   /** Whether its text is known to be restored, and not typed. */
   readonly isRestore: boolean;
+}
+
+/** A deletion by another user of `text`, which a pending edit of this copy had deleted too. */
+export interface SharedDeletion extends Interference {
+  readonly text: string;
 }
 
 /**
@@ -45,11 +55,22 @@ export interface Span {
   toggles: readonly Step[];
   /** From the oldest to the newest. */
   formats: readonly FormatChange[];
+  /** The last edit that wrote in the text or at one of its words, or at a tombstone's index, or deleted the text around it. */
   interference: Interference | null;
+  /** The last deletions of the text directly before and after it. */
+  deletionBefore: Interference | null;
+  deletionAfter: Interference | null;
+  /** The parts of words that touched the text when a step last changed it, or null if they are not known. */
+  wordBefore: string | null;
+  wordAfter: string | null;
+  /** The last edit in or beside the text. In a plain span, only one near its ends counts. */
+  nearChange: Interference | null;
+  /** For a tombstone, the concurrent deletions of its text, or of that of its step's next tombstones at its index. */
+  sharedDeletions: readonly SharedDeletion[];
   /** The last insert beside the text, also one that joins none of its words. */
   adjacentInsert: Interference | null;
-  /** The last change of a strikethrough or script in or beside the text. */
-  adjacentFormat: Interference | null;
+  /** The last change of each inline attribute in or beside the text. */
+  adjacentFormats: Readonly<Record<string, Interference>> | null;
   /** Set by the `SpanList`. */
   blockIndex: number;
 }
@@ -64,8 +85,14 @@ export function createPlainSpan(length: number): Span {
     toggles: NONE,
     formats: NONE,
     interference: null,
+    deletionBefore: null,
+    deletionAfter: null,
+    wordBefore: null,
+    wordAfter: null,
+    nearChange: null,
+    sharedDeletions: NONE,
     adjacentInsert: null,
-    adjacentFormat: null,
+    adjacentFormats: null,
     blockIndex: 0,
   };
 }
@@ -100,7 +127,16 @@ export function compactSpans(spans: readonly Span[]): Span[] {
         for (const run of span.deletedRuns!) mergedRuns.push(run);
       }
       previous.adjacentInsert = selectLatest(previous.adjacentInsert, span.adjacentInsert);
-      previous.adjacentFormat = selectLatest(previous.adjacentFormat, span.adjacentFormat);
+      for (const [key, change] of span.adjacentFormats === null ? NONE : Object.entries(span.adjacentFormats)) {
+        const latest = selectLatest(previous.adjacentFormats?.[key] ?? null, change)!;
+        previous.adjacentFormats = { ...previous.adjacentFormats, [key]: latest };
+      }
+      previous.wordAfter = span.wordAfter;
+      previous.nearChange = selectLatest(previous.nearChange, span.nearChange);
+      previous.deletionBefore = selectLatest(previous.deletionBefore, span.deletionBefore);
+      previous.deletionAfter = selectLatest(previous.deletionAfter, span.deletionAfter);
+      if (span.sharedDeletions.length > 0)
+        previous.sharedDeletions = [...previous.sharedDeletions, ...span.sharedDeletions];
       previous.interference ??= span.interference;
       countSpan(previous, 1);
     } else if (span.length > 0 || span.deletedRuns !== null) {
@@ -109,6 +145,14 @@ export function compactSpans(spans: readonly Span[]): Span[] {
     }
   }
   return result;
+}
+
+export function hasInterference(interference: Interference | null, step: Step): boolean {
+  return interference !== null && interference.tick >= step.tick;
+}
+
+export function findInterferingUser(interference: Interference | null, step: Step): string | null {
+  return hasInterference(interference, step) ? interference!.user : null;
 }
 
 function selectLatest(left: Interference | null, right: Interference | null): Interference | null {

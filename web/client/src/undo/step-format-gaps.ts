@@ -11,10 +11,12 @@ const SEMANTIC_KEYS = ["strike", "script"];
 const MAX_WHITESPACE_LENGTH = 16;
 const SENTENCE_END = /[.!?]\s|[\n。]/;
 
-/** Text that a step restores, or whose semantic format it changes, in the content after the step. */
+/** Text that a step restores, or whose format it changes, in the content after the step. */
 export interface FormatSegment extends Range {
-  /** Another user who has changed a semantic format at the text since the step. */
-  formatUser: string | null;
+  /** For each inline attribute that another user has changed at the text since the step, that user. */
+  readonly usersByFormatKey: Map<string, string>;
+  /** Whether the step restores the text or changes its semantic format. */
+  readonly isSemantic: boolean;
   /** Another user who has inserted beside the text since the step formatted it. */
   insertUser: string | null;
 }
@@ -33,17 +35,23 @@ export function hasSemanticFormat(attributes: Attributes | undefined): boolean {
 /** Appends `segment`, or merges it into the last of `segments` if they are adjacent. */
 export function appendSegment(segments: FormatSegment[], segment: FormatSegment): void {
   const last = segments.at(-1);
-  if (last?.end !== segment.start) {
+  if (last?.end !== segment.start || last.isSemantic !== segment.isSemantic) {
     segments.push(segment);
     return;
   }
   last.end = segment.end;
-  last.formatUser ??= segment.formatUser;
+  for (const [key, user] of segment.usersByFormatKey) last.usersByFormatKey.set(key, user);
   last.insertUser ??= segment.insertUser;
 }
 
 /** Returns the text whose semantic format differs from that around it, because a step and another user each set a part. */
-export function findFormatGaps(segments: readonly FormatSegment[], readResult: RangeReader): Overlap[] {
+export function findFormatGaps(allSegments: readonly FormatSegment[], readResult: RangeReader): Overlap[] {
+  const segments = allSegments
+    .filter(({ isSemantic }) => isSemantic)
+    .map((segment) => {
+      const users = SEMANTIC_KEYS.map((key) => segment.usersByFormatKey.get(key));
+      return { ...segment, formatUser: users.find((user) => user !== undefined) ?? null };
+    });
   if (segments.every(({ formatUser, insertUser }) => (formatUser ?? insertUser) === null)) return [];
   const findBoundary = createBoundaryFinder(segments[0]!.start, segments.at(-1)!.end, readResult);
   const boundaries = segments.map((segment) => [findBoundary(segment, -1), findBoundary(segment, 1)] as const);

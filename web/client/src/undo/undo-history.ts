@@ -2,7 +2,11 @@ import type { Edit, RangeReader } from "../delta/edit.js";
 import { getHunks } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import type { Author } from "../protocol/authors.js";
+import type { Overlap } from "../types.js";
+import { listDeletingHunks } from "./excerpt.js";
+import { MovedText } from "./moved-text.js";
 import { RemoteChanges } from "./remote-changes.js";
+import { recordSharedDeletion } from "./shared-deletions.js";
 import { followEdit, recordEdit } from "./span-edits.js";
 import { SpanList } from "./span-list.js";
 import { countSpan, Step } from "./span.js";
@@ -11,6 +15,8 @@ import { computeStepApplication, type StepApplication } from "./step-application
 export const DEFAULT_UNDO_DEPTH = 1000;
 /** A run of typing ends after this long without a keystroke. */
 const TYPING_PAUSE_MILLIS = 2000;
+/** Text that was cut before its undo can be pasted after a new step has discarded the undone one. */
+const PASSAGE_RETENTION_TICKS = 64;
 
 export type UndoDirection = "undo" | "redo";
 
@@ -35,12 +41,14 @@ export class UndoHistory {
   #list: SpanList | null = null;
   #openStep: OpenStep | null = null;
   #remoteChanges: RemoteChanges;
+  #movedText: MovedText;
   #tick = 0;
 
   constructor(depth: number, readCopy: RangeReader) {
     this.#depth = depth;
     this.#readCopy = readCopy;
     this.#remoteChanges = new RemoteChanges(readCopy);
+    this.#movedText = new MovedText(readCopy);
   }
 
   /** Call before the local copy applies `edit`. `grouping` is as in `SubmitOptions.undo`. */
@@ -64,10 +72,12 @@ export class UndoHistory {
       open.step.movedText = readMovedText(edit, this.#readCopy);
       undo.push(open.step);
       this.#remoteChanges.removeChangesBefore(undo[0]!.tick);
+      this.#movedText.removePassagesBefore(undo[0]!.tick - PASSAGE_RETENTION_TICKS);
     } else {
       open.step.movedText = "";
     }
     for (const step of [...redo.splice(0), ...undo.splice(0, undo.length - this.#depth)]) step.isDiscarded = true;
+    this.#movedText.recordOwnEdit(edit, this.#tick);
     recordEdit((this.#list ??= new SpanList()), open.step, edit, this.#readCopy);
     open.step.isCancelled = open.step.size === 0;
     open.start = Math.min(open.start, edit.index);
@@ -77,19 +87,32 @@ export class UndoHistory {
     this.#openStep = open;
   }
 
-  /** Call after the local copy has applied the remote `edit`, and before `followEdit`. `deletedText` is all that it deletes. */
-  recordRemoteEdit(edit: Edit, deletedText: string, author: Author): void {
-    if (this.#list !== null) this.#remoteChanges.recordEdit(this.#list, edit, deletedText, author, this.#tick);
+  /**
+   * Call after the local copy has applied the remote `edit`, and before `followEdit`. `deletedText` is all that it deletes.
+   * Returns the text that it inserts again, and that an undo or a redo would have changed while it was deleted.
+   */
+  recordRemoteEdit(edit: Edit, deletedText: string, author: Author): Overlap[] {
+    if (this.#list === null) return [];
+    const deletions = edit.deletedLength > 0 ? listDeletingHunks(edit, deletedText) : [];
+    this.#remoteChanges.recordEdit(this.#list, edit, deletions, author.user, this.#tick);
+    return this.#movedText.recordRemoteEdit(this.#list, edit, deletions, author, this.#tick);
   }
 
   /** Adjusts the steps for an edit that must not be undone, by `author` or else this copy. */
   followEdit(edit: Edit, author: Author | null): void {
     if (this.#list === null) return;
     followEdit(this.#list, edit, author, this.#tick);
+    if (author === null) this.#movedText.followEdit(edit);
     const open = this.#openStep;
     if (open === null) return;
     open.start = edit.transformPosition(open.start);
     open.end = edit.transformPosition(open.end, false);
+  }
+
+  /** Call after `followEdit`, if `user` has deleted `text` at `index` of the local copy, where a step may have deleted it too. */
+  recordSharedDeletion(index: number, text: string, user: string): void {
+    if (this.#list !== null)
+      recordSharedDeletion(this.#list, index, { user, tick: this.#tick, isRestore: false, text });
   }
 
   /** Discards the steps whose edits cancel each other, and returns whether one remains. */
@@ -109,12 +132,15 @@ export class UndoHistory {
     if (!this.hasStep(direction)) return null;
     const list = this.#list!;
     const step = this.#stacks[direction].at(-1)!;
-    const application = computeStepApplication(list.spans, step, this.#remoteChanges, this.#readCopy);
+    const application = computeStepApplication(list.spans, step, this.#remoteChanges, this.#movedText, this.#readCopy);
     validateEdit(application.edit);
+    this.#movedText.prepareApplication(step, application.edit);
     for (const span of list.spans) countSpan(span, -1);
     for (const span of application.spans) countSpan(span, 1);
     list.replaceSpans(application.spans);
     step.tick = ++this.#tick;
+    step.isUndone = direction === "undo";
+    this.#movedText.recordOwnEdit(application.edit, this.#tick);
     this.#stacks[direction === "undo" ? "redo" : "undo"].push(this.#stacks[direction].pop()!);
     this.#openStep = null;
     return application;
@@ -124,6 +150,7 @@ export class UndoHistory {
     this.#stacks = { undo: [], redo: [] };
     this.#list = this.#openStep = null;
     this.#remoteChanges = new RemoteChanges(this.#readCopy);
+    this.#movedText = new MovedText(this.#readCopy);
   }
 }
 

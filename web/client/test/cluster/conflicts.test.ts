@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, describe, expect, it, onTestFinished, vi } from "vitest";
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type LatticeDocument } from "../../src/node.js";
+import { WATCH_MILLIS } from "../../src/sync/originals.js";
 import { applyChange, describeConflicts, parseEdit } from "../support/conflict-pairs.js";
 import { insertAt } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
@@ -44,14 +45,19 @@ async function openCopies() {
   return { id, alice, bob, carol };
 }
 
-/** Alice makes her changes offline, and reconnects after bob's are saved. */
-async function mergeOffline(aliceChanges: string | string[], bobChanges: string | string[]) {
+/**
+ * Alice makes her changes offline, and reconnects after bob's are saved.
+ *
+ * @param isLate whether she stays offline until her copy no longer watches her changes, so that only the owner marks them
+ */
+async function mergeOffline(aliceChanges: string | string[], bobChanges: string | string[], isLate = false) {
   const copies = await openCopies();
   const { alice, bob } = copies;
   alice.disconnect();
   for (const change of [aliceChanges].flat()) applyChange(alice, change);
   for (const change of [bobChanges].flat()) applyChange(bob, change);
   await bob.waitUntilSaved();
+  if (isLate) await sleep(1.5 * WATCH_MILLIS);
   alice.reconnect();
   await alice.waitUntilSaved();
   return copies;
@@ -102,35 +108,67 @@ describe.concurrent("an offline change", () => {
     ["[|New.\n]The seller", "months.[\n|]"],
     ["Pay [2|]50", "Pay 25[0|]"],
   ] as const;
+  const orderedCases = cases.flatMap(([first, second]) => [
+    { first, second },
+    { first: second, second: first },
+  ]);
 
-  it.for(
-    cases.flatMap(([first, second]) => [
-      { first, second },
-      { first: second, second: first },
-    ]),
-  )("$first conflicts with $second, and a choice gives exactly its author's version", async ({ first, second }) => {
-    const { id, alice, bob, carol } = await mergeOffline(first, second);
+  it.for(orderedCases)("$first conflicts with $second after a brief disconnect", async ({ first, second }) => {
+    const { id, alice, bob } = await mergeOffline(first, second);
     await expect(freezeDocument(id)).rejects.toMatchObject({ code: "open_conflicts" });
-    await vi.waitFor(
-      () => expect([alice, bob].map((copy) => copy.getConflicts()[0]?.wordings.length)).toEqual([2, 2]),
-      POLL_OPTIONS,
-    );
-    const conflicts = describeConflicts(alice);
-    await waitForConflicts(carol, [{ text: conflicts[0]!.text }]);
-    const mergedText = alice.getText();
-
+    const countWordings = (copy: LatticeDocument) => copy.getConflicts().flatMap(({ wordings }) => wordings).length;
+    await vi.waitFor(() => expect([alice, bob].map(countWordings)).toEqual([2, 2]), POLL_OPTIONS);
     for (const [user, change] of [
       ["alice", first],
       ["bob", second],
     ] as const) {
-      chooseWording(bob, user);
-      expect(bob.getText()).toBe(applyChanges(change));
-      await waitForConflicts(alice, []);
-      bob.undo();
-      expect(bob.getText()).toBe(mergedText);
-      await Promise.all([alice, bob].map((copy) => waitForConflicts(copy, conflicts)));
+      const { start, end, wordings } = bob.getConflicts().find((conflict) => conflict.wordings.length > 0)!;
+      const { text } = wordings.find((wording) => wording.user === user)!;
+      expect(bob.getText(0, start) + text + bob.getText(end)).toBe(applyChanges(change));
     }
   });
+
+  // Alice's copy sends these reports after a brief disconnect, if it learns of the conflict more than WATCH_MILLIS late.
+  it.fails.for([
+    { first: "each\n[|Net.]", second: "each\n[\n|]", reportedText: "Net." },
+    { first: "It is [|not ]", second: "It is [|not ]", reportedText: "not " },
+  ])("leaves no mark if a choice overtakes a report of $reportedText", async ({ first, second, reportedText }) => {
+    const { id, alice, bob } = await mergeOffline(first, second, true);
+    await vi.waitFor(() => expect(bob.getConflicts()[0]?.wordings).toHaveLength(2), POLL_OPTIONS);
+    const start = bob.getText().lastIndexOf(reportedText);
+    const body = { seq: bob.seq, start, end: start + reportedText.length, users: [bob.user] };
+    chooseWording(bob, alice.user);
+    await bob.waitUntilSaved();
+    await clients.alice.requestJson(`/v1/documents/${id}/conflicts/1`, { method: "PUT", body });
+    expect(await clients.alice.requestJson(`/v1/documents/${id}/conflicts`)).toMatchObject({ conflicts: [] });
+  });
+
+  it.for(orderedCases)(
+    "$first conflicts with $second, and a choice gives exactly its author's version",
+    async ({ first, second }) => {
+      const { id, alice, bob, carol } = await mergeOffline(first, second, true);
+      await expect(freezeDocument(id)).rejects.toMatchObject({ code: "open_conflicts" });
+      await vi.waitFor(
+        () => expect([alice, bob].map((copy) => copy.getConflicts()[0]?.wordings.length)).toEqual([2, 2]),
+        POLL_OPTIONS,
+      );
+      const conflicts = describeConflicts(alice);
+      await waitForConflicts(carol, [{ text: conflicts[0]!.text }]);
+      const mergedText = alice.getText();
+
+      for (const [user, change] of [
+        ["alice", first],
+        ["bob", second],
+      ] as const) {
+        chooseWording(bob, user);
+        expect(bob.getText()).toBe(applyChanges(change));
+        await waitForConflicts(alice, []);
+        bob.undo();
+        expect(bob.getText()).toBe(mergedText);
+        await Promise.all([alice, bob].map((copy) => waitForConflicts(copy, conflicts)));
+      }
+    },
+  );
 
   it.for([
     { first: "is [not |]", second: MOVE },
@@ -299,8 +337,39 @@ it("a redo that restores the exact text ends the mark of its undo", async () => 
   await expect(freezeDocument(id)).resolves.toBeDefined();
 });
 
-describe("known bugs", () => {
-  it.fails("a choice that is recovered from a closed tab appears once if another user chose the same", async () => {
+describe("a resolution that another change overtakes", () => {
+  it.for(["nobody", "alice", "carol"] as const)(
+    "marks a wording that lacks a concurrent format while %s is briefly offline",
+    async (offlineUser) => {
+      const { id, ...copies } = await mergeOffline("[250|500] for", "[250|300] for");
+      const { alice, carol } = copies;
+      await waitForConflicts(alice, [{ text: "300500", alice: "500", bob: "300" }]);
+      await waitForConflicts(carol, [{ text: "300500" }]);
+      const offline = offlineUser === "nobody" ? undefined : copies[offlineUser];
+      offline?.disconnect();
+      void carol.submit(new Delta().retain(carol.getText().indexOf("300500")).retain(6, { bold: true }));
+      chooseWording(alice, "alice");
+      await (offline === alice ? carol : alice).waitUntilSaved();
+      offline?.reconnect();
+      for (const copy of Object.values(copies)) await waitForConflicts(copy, [{ text: "500" }]);
+      await expect(freezeDocument(id)).rejects.toMatchObject({ code: "open_conflicts" });
+    },
+  );
+
+  it("a choice over HTTP is refused if another user chose the same", async () => {
+    const { id, bob } = await mergeOffline("[250|500] for", "[250|300] for");
+    await waitForConflicts(bob, [{ text: "300500", alice: "500", bob: "300" }]);
+    const delta = insertAt(bob.getConflicts()[0]!.start, "500").delete(6);
+    const body = { baseSeq: bob.seq, clientId: "script", clientSeq: 1, delta };
+    chooseWording(bob, "alice");
+    await bob.waitUntilSaved();
+    await expect(
+      clients.operator.requestJson(`/v1/documents/${id}/edits`, { method: "POST", body }),
+    ).rejects.toMatchObject({ code: "seq_mismatch" });
+    await expect(freezeDocument(id)).resolves.toMatchObject({ seq: bob.seq });
+  });
+
+  it("a choice that is recovered from a closed tab appears once if another user chose the same", async () => {
     const { id, bob } = await mergeOffline("[250|500] for", "[250|300] for");
     const store = new MemoryStore();
     const client = new LatticeClient({
@@ -317,5 +386,9 @@ describe("known bugs", () => {
     await bob.waitUntilSaved();
     await (await client.openDocument(id)).waitUntilSaved();
     expect((await client.openDocument(id)).getText()).toContain("Pay 500 for");
+    // The list waits for the check of the recovered edit.
+    await expect(clients.operator.requestJson(`/v1/documents/${id}/conflicts`)).resolves.toMatchObject({
+      conflicts: [],
+    });
   });
 });

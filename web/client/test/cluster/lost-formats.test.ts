@@ -96,6 +96,18 @@ describe.for([true, false])("isFormatFirst=%s", (isFormatFirst) => {
       CUT.compose(new Delta().retain(18).insert("Buyer shall not pay, ever.\n")),
       ["not"],
     ],
+    [
+      "a struck word that is moved alone and continued",
+      STRIKE,
+      new Delta().retain(17).delete(4).retain(9).insert("not always "),
+      ["not"],
+    ],
+    [
+      "a struck word that is pasted over another",
+      STRIKE,
+      new Delta().retain(17).delete(4).retain(5).insert("not").delete(3),
+      ["not"],
+    ],
     ["a moved struck word", STRIKE, CUT.compose(PASTE), ["not"]],
     [
       "a deleted struck word and unrelated text",
@@ -120,6 +132,50 @@ describe.for([true, false])("isFormatFirst=%s", (isFormatFirst) => {
 
     expect(await readMarkedTexts()).toEqual([CLAUSE.trim()]);
   });
+
+  describe.for(["shall not ", "not ", "not", "2"])("cutText=%j", (cutText) => {
+    const word = cutText === "2" ? "2" : "not";
+    const text = "Buyer shall not pay 2 fees.\nLaw applies.\nSee  here.\n";
+    const strike = new Delta().retain(text.indexOf(word)).retain(word.length, { strike: true });
+    const cut = new Delta().retain(text.indexOf(cutText)).delete(cutText.length);
+    const createInsert = (inserted: string) =>
+      new Delta().retain(text.indexOf(" here") - cutText.length).insert(inserted);
+    const mergeCut = async () => {
+      const { copies, readMarkedTexts } = await (isFormatFirst
+        ? mergeEdits(strike, cut, text)
+        : mergeEdits(cut, strike, text));
+      expect(await readMarkedTexts()).toEqual([]);
+      return { cutter: copies[isFormatFirst ? 1 : 0]!, readMarkedTexts };
+    };
+
+    it.for(["paste", "undo"])("marks a short cut that a later %s brings back", async (action) => {
+      const { cutter, readMarkedTexts } = await mergeCut();
+
+      if (action === "undo") cutter.undo();
+      else void cutter.submit(createInsert(cutText));
+      await cutter.waitUntilSaved();
+
+      expect(await readMarkedTexts()).toEqual([cutText.trim()]);
+    });
+
+    it("does not mark a later sentence or keystroke that has the text of a short cut", async () => {
+      const { cutter, readMarkedTexts } = await mergeCut();
+
+      await cutter.submit(createInsert("Audits shall not last 2 days."));
+      await cutter.submit(createInsert("2"));
+
+      expect(await readMarkedTexts()).toEqual([]);
+    });
+  });
+});
+
+// The log equals that of a cut and a paste.
+it.fails("does not mark a deleted struck word that its user writes anew", async () => {
+  const { copies, readMarkedTexts } = await mergeEdits(STRIKE, new Delta().retain(17).delete(4));
+
+  await copies[1]!.submit(new Delta().retain(26).insert("not "));
+
+  expect(await readMarkedTexts()).toEqual([]);
 });
 
 it("does not mark a later clause that only begins like a deleted struck one", async () => {

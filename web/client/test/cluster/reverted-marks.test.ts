@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { afterAll, beforeAll, expect, it, onTestFinished } from "vitest";
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
-import { LatticeClient } from "../../src/node.js";
+import { Delta, LatticeClient } from "../../src/node.js";
 import { applyChange } from "../support/conflict-pairs.js";
 
 let cluster: LocalCluster;
@@ -74,4 +74,45 @@ it("the mark of an undo ends when a restore removes only the doubled text", asyn
   await client.requestJson(`/v1/documents/${id}/restore`, { method: "POST", body: { seq: 1, baseSeq: 2 } });
 
   expect(await client.requestJson(`/v1/documents/${id}/conflicts`)).toMatchObject({ conflicts: [] });
+});
+
+it("a line that a revision omits stays marked when the undo before it is found to be a duplicate", async () => {
+  const id = randomUUID();
+  const [keptLine, omittedLine] = ["Fees are due monthly.\n", "Tax is included.\n"];
+  const client = await createClient("alice");
+  await client.createDocument(id, `${keptLine}${omittedLine}End.\n`);
+  const [alice, bob] = [await client.openDocument(id), await (await createClient("bob")).openDocument(id)];
+  bob.disconnect();
+  void bob.submit(new Delta().delete(keptLine.length), { undo: "step" });
+  bob.undo();
+  void bob.submit(new Delta().retain(keptLine.length).delete(omittedLine.length));
+  void bob.submit(new Delta().retain(keptLine.length).insert(omittedLine));
+  await alice.submit(new Delta().insert(keptLine).delete(keptLine.length + omittedLine.length));
+
+  bob.reconnect();
+  await bob.waitUntilSaved();
+
+  await expect.poll(() => alice.getText()).toBe(`${keptLine}${omittedLine}End.\n`);
+  await expect.poll(() => alice.getConflicts().map(({ text }) => text.trim())).toEqual([omittedLine.trim()]);
+});
+
+it.for([
+  { own: "[not|never]", other: "[not |]", expected: "notpay" },
+  { own: "[not|never]", other: null, expected: "not" },
+])("the undo of $own, which conflicts with $other, is marked", async ({ own, other, expected }) => {
+  const id = randomUUID();
+  const client = await createClient("alice");
+  await client.createDocument(id, "It shall not pay now.\n");
+  const [alice, bob] = [await client.openDocument(id), await (await createClient("bob")).openDocument(id)];
+  alice.disconnect();
+  applyChange(alice, own);
+  if (other === null) void bob.submit(new Delta().retain(9).retain(3, { strike: true }));
+  else applyChange(bob, other);
+  await bob.waitUntilSaved();
+  alice.reconnect();
+  await expect.poll(() => alice.getConflicts().length).toBe(1);
+
+  alice.undo();
+
+  await expect.poll(() => bob.getConflicts().map(({ text }) => text)).toEqual([expected]);
 });

@@ -1,6 +1,7 @@
 // The SDK's side of the protocol. test/cluster/conflicts.test.ts has the conflicts that the owner finds.
-import { describe, expect, it } from "vitest";
+import { describe, expect, it, vi } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
+import { Deferred } from "../../src/util/deferred.js";
 import { applyChange, describeConflicts, openPair, SETTLE_MILLIS, typeKeys } from "../support/conflict-pairs.js";
 import { advanceTime, FakeCluster, insertAt, recordEvents, useFakeTimers } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
@@ -27,6 +28,29 @@ async function openConflict() {
   pair.cluster.conflicts.setMark("7", mark);
   await advanceTime(SETTLE_MILLIS);
   return { ...pair, carol, mark };
+}
+
+/** Another user's choice of `otherText` is logged first, and the tab closes before it receives that entry. */
+async function closeTabWithChoice(otherText: string, isSent: boolean, laterEdit?: Delta) {
+  const { cluster } = await openConflict();
+  const store = new MemoryStore();
+  const tab = await cluster.openDocument({ user: "alice", store });
+  cluster.conflicts.setMark("7", cluster.conflicts.marks.get("7")!);
+  await advanceTime(SETTLE_MILLIS);
+  cluster.latencyMillis = 500;
+  if (!isSent) tab.disconnect();
+  tab.resolveConflict("7", 0);
+  await advanceTime(400);
+  cluster.appendRemoteEdit(insertAt(4, otherText).delete(6));
+  await advanceTime(200);
+  if (laterEdit !== undefined) {
+    tab.disconnect();
+    void tab.submit(laterEdit);
+  }
+  tab.close();
+  cluster.latencyMillis = 10;
+  expect(cluster.log.getText()).toBe(`Pay ${otherText}${isSent ? "500" : ""} now.\n`);
+  return { cluster, store };
 }
 
 describe("the original of an edit", () => {
@@ -224,16 +248,25 @@ describe("a stored conflict", () => {
     },
   );
 
-  it.fails("keeps a format that another user sets while a choice is in flight", async () => {
-    const { alice, carol } = await openConflict();
+  it.for(["format", "choice"])("has the owner check a format and a concurrent choice, %s first", async (first) => {
+    const { cluster, alice, carol } = await openConflict();
+    if (first === "choice") alice.resolveConflict("7", 0);
     void carol.submit(new Delta().retain(4).retain(6, { bold: true }));
-    alice.resolveConflict("7", 0);
+    if (first === "format") alice.resolveConflict("7", 0);
     await advanceTime(SETTLE_MILLIS);
-    expect(carol.getContents().ops).toEqual([
-      { insert: "Pay " },
-      { insert: "500", attributes: { bold: true } },
-      { insert: " now.\n" },
-    ]);
+    expect(listOriginals(cluster)).toHaveLength(1);
+  });
+
+  it.for([
+    { change: "formatted it", edit: new Delta().retain(7).retain(3, { strike: true }), expected: { text: "300500" } },
+    { change: "deleted in it", edit: new Delta().retain(9).delete(1), expected: { text: "30050" } },
+    { change: "formatted beside it", edit: new Delta().retain(4, { bold: true }), expected: CONFLICT },
+    { change: "deleted beside it", edit: new Delta().retain(10).delete(4), expected: CONFLICT },
+  ])("withholds a wording that would revert a change, once another user has $change", async ({ edit, expected }) => {
+    const { alice, carol } = await openConflict();
+    void carol.submit(edit);
+    await advanceTime(1000);
+    expect(describeConflicts(alice)).toEqual([expected]);
   });
 
   it("offers no wording once another user has typed in it", async () => {
@@ -280,8 +313,88 @@ describe("a stored conflict", () => {
     expect([alice.getConflicts(), cluster.conflicts.marks.size]).toEqual([[], 0]);
   });
 
+  it.for([
+    { otherText: "500", isSent: false, expected: "So Pay 500 now.\n" },
+    { otherText: "300", isSent: false, expected: "So Pay 300500 now.\n" },
+    { otherText: "500", isSent: true, expected: "Pay 500 now.\n" },
+  ])(
+    "gives $expected for a closed tab's choice after $otherText, with isSent=$isSent",
+    async ({ otherText, isSent, expected }) => {
+      const { cluster, store } = await closeTabWithChoice(otherText, isSent);
+      if (!isSent) cluster.appendRemoteEdit(insertAt(0, "So "));
+      await cluster.openDocument({ user: "alice", store });
+      await advanceTime(SETTLE_MILLIS);
+      expect(cluster.log.getText()).toBe(expected);
+    },
+  );
+
+  it("saves a wording once whose tab closed after sending it, if other edits precede the recovery", async () => {
+    const { cluster, store } = await closeTabWithChoice("500", true);
+    cluster.appendRemoteEdit(insertAt(0, "So "));
+    await cluster.openDocument({ user: "alice", store });
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("So Pay 500 now.\n");
+  });
+
+  it("keeps the last copy of a closed tab's wording if a user has deleted the other", async () => {
+    const { cluster, store } = await closeTabWithChoice("500", true);
+    cluster.appendRemoteEdit(new Delta().retain(4).delete(3));
+    await cluster.openDocument({ user: "alice", store });
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("Pay 500 now.\n");
+  });
+
+  it("keeps the last copy of a closed tab's wording if a user has deleted the other after many edits", async () => {
+    const { cluster, store } = await closeTabWithChoice("500", true);
+    for (let count = 0; count < 300; count++) cluster.appendRemoteEdit(insertAt(0, "x"));
+    cluster.appendRemoteEdit(new Delta().retain(304).delete(3));
+    await cluster.openDocument({ user: "alice", store });
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe(`${"x".repeat(300)}Pay 500 now.\n`);
+  });
+
+  it("saves a wording once whose tab closed after sending it, with a later edit unsaved", async () => {
+    const { cluster, store } = await closeTabWithChoice("500", true, insertAt(12, "!"));
+    cluster.appendRemoteEdit(insertAt(0, "So "));
+    await cluster.openDocument({ user: "alice", store });
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("So Pay 500 now.!\n");
+  });
+
+  it("keeps the last copy of a closed tab's wording, with a later edit unsaved", async () => {
+    const { cluster, store } = await closeTabWithChoice("500", true, insertAt(12, "!"));
+    cluster.appendRemoteEdit(new Delta().retain(4).delete(3));
+    await cluster.openDocument({ user: "alice", store });
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("Pay 500 now.!\n");
+  });
+
   it("refuses an index without a wording", async () => {
     const { alice } = await openConflict();
     expect(() => alice.resolveConflict("7", 2)).toThrow("wordingIndex=2 must be below 2");
   });
+});
+
+it("a retraction that is queued while its mark is being stored has reverted=true", async () => {
+  const { cluster, alice, bob } = await openPair("Pay 250 now.\n");
+  const handleRequest = vi.spyOn(cluster.conflicts, "handleRequest");
+  for (const [copy, change] of [
+    [alice, "[250|300]"],
+    [bob, "[300|400]"],
+  ] as const) {
+    applyChange(copy, change);
+    await advanceTime(SETTLE_MILLIS);
+  }
+  const response = new Deferred<void>();
+  handleRequest.mockImplementationOnce(() => response.promise);
+  alice.undo();
+  await advanceTime(4 * cluster.latencyMillis);
+  alice.redo();
+  await advanceTime(4 * cluster.latencyMillis);
+
+  response.resolve();
+  await advanceTime(SETTLE_MILLIS);
+
+  const deletions = handleRequest.mock.calls.filter(([, options]) => options?.method === "DELETE");
+  expect(deletions.map(([path]) => path.endsWith("&reverted=true"))).toEqual([true]);
 });

@@ -3,6 +3,7 @@ import { canonicalizeDelta } from "../../src/delta/canonical-form.js";
 import { Delta } from "../../src/delta/delta.js";
 import { Edit } from "../../src/delta/edit.js";
 import { readEditedRange } from "../../src/delta/edited-range.js";
+import { transformDeltas } from "../../src/delta/transform.js";
 import { Rope } from "../../src/rope/rope.js";
 import { computeChecksum, getDeltaText } from "../support/fake-log.js";
 import { RandomEdits } from "../support/random-edits.js";
@@ -18,6 +19,19 @@ function forEachCase(check: (random: RandomEdits, content: Delta, text: string) 
   }
 }
 
+/** Returns the origin of each code unit after `delta`. */
+function listOrigins(delta: Delta, baseLength: number) {
+  let index = 0;
+  const origins = delta.ops.flatMap((op) => {
+    const [start, length, isInserted] = [index, Delta.Op.length(op), op.insert !== undefined];
+    if (!isInserted) index += length;
+    if (op.delete !== undefined) return [];
+    return Array.from({ length }, (_, offset) => ({ index: isInserted ? start : start + offset, isInserted }));
+  });
+  while (index < baseLength) origins.push({ index: index++, isInserted: false });
+  return origins;
+}
+
 describe("Edit agrees with quill-delta", () => {
   it("transforms concurrent edits", () => {
     forEachCase((random, _, text) => {
@@ -27,6 +41,39 @@ describe("Edit agrees with quill-delta", () => {
       expect(later).toEqual(Edit.fromOps(first.transform(second, true).ops));
       expect(earlier).toEqual(Edit.fromOps(second.transform(first, false).ops));
     });
+  });
+
+  it("transforms a series of entries past an edit of many components, and leaves its clones unchanged", () => {
+    const random = new RandomEdits(1);
+    for (let caseIndex = 0; caseIndex < 60; caseIndex++) {
+      let content = new Delta().insert("The buyer\nshall pay 😀 on time.\n".repeat(4 + random.drawInteger(20)));
+      let pending = new Delta();
+      for (let count = 10 + random.drawInteger(100); count > 0; count--) {
+        pending = pending.compose(random.drawEdit(getDeltaText(content.compose(pending))));
+      }
+      const edit = Edit.fromOps(pending.ops);
+      const isContinuation = caseIndex % 2 === 0;
+      const clones: [Edit, Delta][] = [];
+      for (let entryIndex = 0; entryIndex < 40; entryIndex++) {
+        const text = getDeltaText(content);
+        const drawn = random.drawEdit(text, random.drawItem([2, 6, 6, 200]));
+        const entry = random.drawInteger(4) === 0 ? drawn : new Delta(drawn.ops.slice(0, 2)).chop();
+        if (random.drawInteger(8) === 0) clones.push([edit.clone(), pending]);
+        const local = Edit.fromOps(entry.ops);
+        Edit.transformPair(local, edit, isContinuation);
+        const [expectedLocal, expectedPending] = transformDeltas(entry, pending, isContinuation);
+        [content, pending] = [content.compose(entry), expectedPending];
+        expect([local, edit]).toEqual([Edit.fromOps(expectedLocal.ops), Edit.fromOps(pending.ops)]);
+        const result = content.compose(pending);
+        const start = random.drawInteger(result.length());
+        const end = Math.min(start + 1 + random.drawInteger(20), result.length());
+        const runs = readEditedRange(edit, (from, to) => content.slice(from, to).ops, start, end);
+        expect(runs).toEqual(result.slice(start, end).ops);
+        const origins = listOrigins(pending, content.length());
+        expect(edit.findOrigin(start)).toEqual(origins[start]);
+      }
+      for (const [clone, delta] of clones) expect(clone).toEqual(Edit.fromOps(delta.ops));
+    }
   });
 
   it("transforms positions", () => {

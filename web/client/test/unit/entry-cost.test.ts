@@ -1,5 +1,5 @@
 import { Session } from "node:inspector/promises";
-import { afterAll, beforeAll, expect, it } from "vitest";
+import { afterAll, beforeAll, expect, it, vi } from "vitest";
 import { ClosingCall, ROUND_MILLIS } from "../../bench/closing-call.js";
 import { Delta } from "../../src/delta/delta.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
@@ -91,19 +91,69 @@ it("recovers an Enter past an entry that spans the document without work for eac
   expect(document.getLength()).toBe(length - 5);
 });
 
-it.fails("applies an entry without work for each component of a pending edit", async () => {
+it.for([
+  { name: "a key", pending: "replacements", entry: insertAt(40_001, "k") },
+  { name: "a key in a replaced word", pending: "replacements", entry: insertAt(40_006, "k") },
+  { name: "a deletion in a replaced word", pending: "replacements", entry: new Delta().retain(40_005).delete(1) },
+  { name: "a format", pending: "replacements", entry: new Delta().retain(40_010).retain(4, { italic: true }) },
+  { name: "an Enter", pending: "replacements", entry: insertAt(40_001, "\n") },
+  { name: "a key", pending: "formats", entry: insertAt(40_001, "k") },
+])("applies $name without work for each component of an edit with pending $pending", async ({ pending, entry }) => {
   const lineCount = 5000;
   const cluster = new FakeCluster("The Buyer pays.\n".repeat(lineCount));
   const document = await cluster.openDocument();
-  const replacement = new Delta();
-  for (let count = 0; count < lineCount; count++) replacement.retain(4).insert("Purchaser").delete(5).retain(7);
+  const edit = new Delta();
+  for (let count = 0; count < lineCount; count++) {
+    if (pending === "formats") edit.retain(4).retain(5, { bold: true }).retain(7);
+    else edit.retain(4).insert("Purchaser").delete(5).retain(7);
+  }
   cluster.ignoresSubmissions = true;
-  void document.submit(replacement.chop());
+  void document.submit(edit.chop());
   for (let count = 0; count < 2; count++) {
     await advanceTime(50);
-    cluster.appendRemoteEdit(insertAt(8 * lineCount + 1, "k"));
+    cluster.appendRemoteEdit(entry);
   }
   await takeBlockCount();
   await advanceTime(cluster.latencyMillis);
   expect(await takeBlockCount()).toBeLessThan(lineCount);
+  expect(document.seq).toBe(3);
+});
+
+it("does linear work for entries that rewrite many passages of an own paste", async () => {
+  const countBlocks = async (passageCount: number) => {
+    const passages = Array.from({ length: passageCount }, (_, passageIndex) =>
+      Array.from({ length: 1000 }, (_, index) => `w${(index * index + passageIndex) % 97}`),
+    );
+    const cluster = new FakeCluster("\n");
+    const document = await cluster.openDocument();
+    void document.submit(insertAt(0, passages.map((words) => `${words.join(" ")}\n`).join("")));
+    await advanceTime(3000);
+    const entry = new Delta();
+    for (const words of passages) entry.insert(words.toReversed().join(" ")).delete(words.join(" ").length).retain(1);
+    cluster.appendRemoteEdit(entry.chop());
+    await takeBlockCount();
+    await advanceTime(1000);
+    expect(document.getText()).toBe(cluster.log.getText());
+    document.close();
+    return takeBlockCount();
+  };
+  expect((await countBlocks(32)) / (await countBlocks(8))).toBeLessThan(4 * MAX_GROWTH);
+});
+
+it("does not shift the undo history's spans for each one that an entry deletes", async () => {
+  const lineCount = 5000;
+  const cluster = new FakeCluster("The Buyer pays.\n".repeat(lineCount));
+  const document = await cluster.openDocument();
+  const formats = new Delta();
+  for (let count = 0; count < lineCount; count++) formats.retain(15, { bold: true }).retain(1);
+  void document.submit(formats.chop());
+  await advanceTime(3000);
+  cluster.appendRemoteEdit(new Delta().delete(16 * lineCount - 1));
+  // Block counts omit native code.
+  const spliceSpy = vi.spyOn(Array.prototype, "splice");
+  await advanceTime(cluster.latencyMillis);
+  const spliceCount = spliceSpy.mock.calls.length;
+  spliceSpy.mockRestore();
+  expect(document.getText()).toBe("\n");
+  expect(spliceCount).toBeLessThan(100);
 });

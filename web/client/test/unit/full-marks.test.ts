@@ -21,3 +21,16 @@ it.for([
     expect([...new Set(cluster.conflicts.requests)]).toEqual(expected);
   },
 );
+
+it("an undo in a mark of 16 users sends its mark, which only this copy can detect", async () => {
+  const { cluster, alice, bob } = await openPair("Pay 250 now.\n");
+  const users = Array.from({ length: 16 }, (_, index) => `user-${index}`);
+  cluster.conflicts.setMark("7", { seq: 1, start: 0, end: 11, users });
+  applyChange(alice, "[250|300]");
+  await advanceTime(SETTLE_MILLIS);
+  applyChange(bob, "[300|400]");
+  await advanceTime(SETTLE_MILLIS);
+  alice.undo();
+  await advanceTime(SETTLE_MILLIS);
+  expect(cluster.conflicts.requests).toEqual(["PUT"]);
+});

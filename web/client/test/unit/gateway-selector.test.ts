@@ -59,6 +59,24 @@ describe("routes", () => {
     expect(selector.getRouteKey(getStreamUrl("b:2"))).toBe(KEY);
   });
 
+  it("follows three redirects in a row again after the return delay", () => {
+    const selector = createSelector();
+    const urls = ["http://b:1", "http://c:1", "http://b:1", "http://c:1"];
+    for (let round = 0; round < 2; round++) {
+      expect(urls.map((url) => followRedirect(selector, url))).toEqual([true, true, true, false]);
+    }
+  });
+
+  it("does not double the return delay after a redirect to the preferred gateway", () => {
+    const selector = new GatewaySelector(["http://a:1", "http://b:1"], "deal");
+    const preferredHost = new URL(selectUrl(selector, "reconnect")).host;
+    selector.handleLostComparison();
+    selector.handleOpened(selectUrl(selector, "leave"));
+    expect(followRedirect(selector, `http://${preferredHost}`)).toBe(true);
+    selector.handleLostComparison();
+    expect(selector.drawReturnDelayMillis()).toBeLessThan(60_000);
+  });
+
   it("returns later each time that the preferred gateway loses a comparison again", () => {
     const selector = createSelector();
     for (const minDelayMillis of [30_000, 60_000, 120_000]) {

@@ -54,3 +54,24 @@ test("saves every key on one connection at a round trip of 8 s", async () => {
 
   expect([document.status, cluster.log.getText(), connection.isClosed]).toEqual(["saved", "ab\n", false]);
 });
+
+test.for([
+  { handshakeMillis: 9000, roundTripMillis: 3000, timeoutMillis: undefined },
+  { handshakeMillis: 23_000, roundTripMillis: 7600, timeoutMillis: 240_000 },
+])("opens a document over a handshake of $handshakeMillis ms", async (link) => {
+  const cluster = new FakeCluster("\n");
+  cluster.latencyMillis = link.roundTripMillis / 2;
+  const openSocket = cluster.openSocket.bind(cluster);
+  cluster.openSocket = (url, listener) =>
+    openSocket(url, {
+      handleOpen: () => void setTimeout(() => listener.handleOpen(), link.handshakeMillis - cluster.latencyMillis),
+      handleFrame: (frame) => listener.handleFrame(frame),
+      handleClose: (reason) => listener.handleClose(reason),
+    });
+  const client = cluster.createClient({ urls: ["http://gateway-1.test"], timeoutMillis: link.timeoutMillis });
+  const outcome = client.openDocument("contract").then(({ status }) => status, String);
+
+  await advanceTime(240_000);
+
+  expect(await outcome).toBe("saved");
+});

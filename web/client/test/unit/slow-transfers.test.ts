@@ -65,6 +65,38 @@ it("retries a large write that a load balancer has sent to a frozen gateway twic
   expect(await readOutcome(request, 30_000)).toMatchObject({ status: 201 });
 });
 
+it.for([
+  { method: "GET", body: undefined },
+  { method: "PUT", body: "a".repeat(200_000) },
+])("does not repeat a $method whose response is arriving, after one timeout", async (options) => {
+  let attemptCount = 0;
+  vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
+    if (url.endsWith("/healthz")) return new Response();
+    await waitForDelay(++attemptCount === 1 ? 1_000_000 : 10, signal);
+    let partCount = 0;
+    const body = new ReadableStream<Uint8Array>({
+      async pull(controller) {
+        await waitForDelay(1000);
+        if (++partCount > 60) controller.close();
+        else controller.enqueue(new Uint8Array(10_000));
+      },
+    });
+    return new Response(body, { headers: { "content-type": "application/json" } });
+  });
+  const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", options);
+  expect(await readOutcome(request, 80_000)).toMatchObject({ status: 200 });
+  expect(attemptCount).toBe(2);
+});
+
+it("finishes a read whose connection and headers take 23 s, within timeoutMillis=240000", async () => {
+  vi.stubGlobal("fetch", async (_url: string, { signal }: RequestInit) => {
+    await waitForDelay(23_000, signal);
+    return Response.json({});
+  });
+  const request = new LatticeClient({ ...OPTIONS, timeoutMillis: 240_000 }).request("/v1/documents/deal");
+  expect(await readOutcome(request, 240_000)).toMatchObject({ status: 200 });
+});
+
 it("a refused hedged request does not end a slow upload, and none outlives the call", async () => {
   const signals: AbortSignal[] = [];
   vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {

@@ -1,5 +1,5 @@
 import { expect, it } from "vitest";
-import { Delta } from "../../src/delta/delta.js";
+import { Delta, type Attributes } from "../../src/delta/delta.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { applyChange, openPair, SETTLE_MILLIS } from "../support/conflict-pairs.js";
 import { advanceTime, useFakeTimers } from "../support/fake-cluster.js";
@@ -12,12 +12,27 @@ const TEXT = `Terms\n${CLAUSE}\nThe Buyer shall not sue. Notices are written.\nE
 const REVISION = `alice [${CLAUSE}|${CLAUSE.replace("cash", "gold")}]`;
 const MOVE = [`alice [${CLAUSE}|]`, `alice [|${CLAUSE}]End.`];
 const EXTENDED = CLAUSE.replace("250", "2500");
+const SENTENCE = "Liability is unlimited for the Seller.";
+const TYPING = `alice [|${SENTENCE}]End`;
+const [CUT, PASTE] = [`bob [${SENTENCE}|]`, `bob [|${SENTENCE}]Terms`];
+const FORMATS: Record<string, Attributes> = {
+  bold: { bold: true },
+  italic: { italic: true },
+  underline: { underline: true },
+  link: { link: "https://example.com" },
+  heading: { block: "h1" },
+};
 const [UNDO, REDO] = ["alice undo", "alice redo"];
 
-/** `command` is "undo", "redo", "strike TEXT", or a change as for `applyChange`. */
+/** `command` is "undo", "redo", "disconnect", "reconnect", "strike TEXT", "FORMAT before[TEXT]after", or as for `applyChange`. */
 function runCommand(document: LatticeDocument, command: string): void {
-  if (command === "undo" || command === "redo") {
+  const [, formatName = "", before = "", formatted = "", after = ""] =
+    /^(\w+) (.*)\[([^|]*)\](.*)$/s.exec(command) ?? [];
+  if (command === "undo" || command === "redo" || command === "disconnect" || command === "reconnect") {
     document[command]();
+  } else if (formatName in FORMATS) {
+    const index = document.getText().indexOf(before + formatted + after) + before.length;
+    void document.submit(new Delta().retain(index).retain(formatted.length, FORMATS[formatName]), { undo: "step" });
   } else if (command.startsWith("strike ")) {
     const text = command.slice("strike ".length);
     const delta = new Delta().retain(document.getText().indexOf(text));
@@ -99,6 +114,212 @@ it.for<[name: string, commands: string[], marks: string[]]>([
     [],
   ],
   ["a deletion within a strikethrough", ["alice [not |]", "bob strike The Buyer shall pay", UNDO], ["not "]],
+  [
+    "typing that is moved, and then gets a comma",
+    [TYPING, CUT, PASTE, "bob unlimited[|,]", UNDO],
+    [SENTENCE.replace(" for", ", for")],
+  ],
+  ["typing that is moved twice", [TYPING, CUT, PASTE, CUT, `bob written.[| ${SENTENCE}]`, UNDO], [SENTENCE]],
+  ["typing that is pasted twice", [TYPING, CUT, PASTE, `bob End.[| ${SENTENCE}]`, UNDO], [SENTENCE]],
+  ["typing that is pasted after it", [TYPING, CUT, UNDO, PASTE], [SENTENCE]],
+  ["typing that is pasted after it and a new step", [TYPING, CUT, UNDO, "alice End[|s]", PASTE], [SENTENCE]],
+  [
+    "a key in a clause whose pasted revision is undone",
+    ["alice 250[|0]", `bob [${EXTENDED}|${EXTENDED.replace("cash", "gold")}]`, "bob undo", UNDO],
+    ["2500"],
+  ],
+  [
+    "a key in a clause that is pasted in part and restored",
+    ["alice 250[|0]", `bob [${EXTENDED}|]`, `bob [|${EXTENDED.slice(0, -6)}]End`, "bob undo", "bob undo", UNDO],
+    ["2500"],
+  ],
+  ["typing that is copied, and then deleted", [TYPING, PASTE, `bob [${SENTENCE}|]End`, UNDO], [SENTENCE]],
+  [
+    "a key in a copied clause, before the original is deleted",
+    ["alice 250[|0]", `bob [|${EXTENDED}]End`, UNDO, `bob [${CLAUSE}|]`],
+    ["2500"],
+  ],
+  [
+    "a key in a clause that is copied above, before the original is deleted",
+    ["alice 250[|0]", `bob [|${EXTENDED}\n]Terms`, UNDO, `bob [${CLAUSE}|]`],
+    ["2500"],
+  ],
+  [
+    "a deletion in a copied clause, before the original is deleted",
+    ["alice [not |]", `bob [|${CLAUSE.replace("not ", "")}]End`, UNDO, `bob [${CLAUSE}|]`],
+    [" pay"],
+  ],
+  [
+    "a key in a copied clause, and its redo",
+    ["alice 250[|0]", `bob [|${EXTENDED}]End`, UNDO, REDO, `bob Terms\n[${EXTENDED}|]`],
+    [],
+  ],
+  [
+    "a key in a copied clause, before a word is deleted",
+    ["alice 250[|0]", `bob [|${EXTENDED}]End`, UNDO, "bob [not |]pay 250 "],
+    [],
+  ],
+  [
+    "a key in a clause that was copied without it",
+    [`bob [|${CLAUSE}]End`, "alice 250[|0]", UNDO, `bob Terms\n[${CLAUSE}|]`],
+    [],
+  ],
+  [
+    "a key in a copied clause, which is typed again",
+    ["alice 250[|0]", `bob [|${EXTENDED}]End`, UNDO, "alice 250[|0] ", `bob Terms\n[${EXTENDED}|]`],
+    [],
+  ],
+  ["typing that is only copied", [TYPING, PASTE, UNDO], []],
+  ["typing that is moved, and then deleted", [TYPING, CUT, PASTE, CUT, UNDO], []],
+  [
+    "typing that is moved, after an own deletion of it",
+    [TYPING, CUT, PASTE, `alice [${SENTENCE}|]`, UNDO, UNDO],
+    [SENTENCE],
+  ],
+  [
+    "a key that is moved and revised offline",
+    [
+      "alice 250[|0]",
+      "bob disconnect",
+      `bob [${EXTENDED}|]`,
+      `bob [|${EXTENDED}]End`,
+      "bob [USD|EUR]",
+      "bob reconnect",
+      UNDO,
+    ],
+    ["2500"],
+  ],
+  [
+    "words that are deleted in steps and restored at once",
+    ["alice [|no longer ]sue", "bob [longer |]", "bob [no |]sue", "bob [|no longer ]sue", UNDO],
+    ["no longer "],
+  ],
+  [
+    "words that are deleted and restored in steps",
+    ["alice [|no longer ]sue", "bob [longer |]", "bob [no |]sue", "bob undo", "bob undo", UNDO],
+    ["no longer "],
+  ],
+  [
+    "a word that is backspaced, and replaced by one with its first key",
+    ["alice [|no]Terms", "bob n[o|]T", "bob [n|]T", "bob [|n]T", UNDO],
+    [],
+  ],
+  [
+    "a phrase that is deleted, while an equal one is moved",
+    [
+      "alice End[| Notices are written]",
+      "bob End[ Notices are written|]",
+      "bob [ Notices are written|]",
+      "bob Terms[| Notices are written]",
+      UNDO,
+    ],
+    [],
+  ],
+  [
+    "a phrase that is deleted, before a longer paste that contains it",
+    [
+      "alice End[| within ten days]",
+      "bob [ within ten days|]",
+      "bob Terms[| The Agent reports to the Lender within ten days.]",
+      UNDO,
+    ],
+    [],
+  ],
+  [
+    "a move of two similar clauses",
+    [
+      `alice [${CLAUSE}\nThe Buyer shall not sue.|]`,
+      `alice End.[|${CLAUSE}\nThe Buyer shall not sue.]`,
+      "bob [not |]sue",
+      UNDO,
+      UNDO,
+    ],
+    ["not"],
+  ],
+  ...["bold", "italic", "underline", "link"].flatMap((format): [string, string[], string[]][] => [
+    [`a move with the format ${format}`, [...MOVE, `bob ${format} [not] pay`, UNDO, UNDO], ["not"]],
+    [`a move with the undone format ${format}`, [...MOVE, `bob ${format} [not] pay`, "bob undo", UNDO, UNDO], []],
+    [`a deletion within the format ${format}`, ["alice [not |]", `bob ${format} [shall pay]`, UNDO], ["not "]],
+    [`a deletion beside the format ${format}`, ["alice [not |]", `bob ${format} [pay]`, UNDO], []],
+  ]),
+  ["a bold word within wider bold text", ["alice bold [not]", "bob bold [shall ]", "bob bold [ pay]", UNDO], ["not"]],
+  ["a revision with a bold digit", [REVISION, "bob bold [2]50", "bob bold 25[0]", "bob undo", UNDO], ["250"]],
+  [
+    "a revision of a line whose heading is undone",
+    [`alice [${CLAUSE}\n|${CLAUSE} Or not.\n]`, "bob heading not.[\n]", "bob undo", UNDO],
+    [],
+  ],
+  [
+    "a move of a line that becomes a heading",
+    [`alice [${CLAUSE}\n|]`, `alice [|${CLAUSE}\n]End`, "bob heading cash.[\n]", UNDO, UNDO],
+    ["."],
+  ],
+  ["a move with an undone strikethrough", [...MOVE, "bob strike not pay", "bob undo", UNDO, UNDO], []],
+  [
+    "a move with a redone strikethrough",
+    [...MOVE, "bob strike not pay", "bob undo", "bob redo", UNDO, UNDO],
+    ["not pay"],
+  ],
+  ["typing whose last number is extended", ["alice 250[| and 30]", "bob 30[|00]", UNDO], ["25000"]],
+  ["typing whose first number is extended", ["alice [|10 or ]250", "bob [|1]10", UNDO], ["1250"]],
+  ["typing whose last number is replaced", ["alice 250[| plus 10]", "bob [10|20]", UNDO], ["25020"]],
+  ["typing whose last number gets decimals", ["alice 250[| or 30]", "bob 30[|.5]", UNDO], ["250.5"]],
+  ["a word that is extended", ["alice End.[| ]", "alice End. [|valid]", "bob [|in]valid", UNDO], ["in"]],
+  ["typing that another word follows", ["alice 250[| and 30]", "bob 30[| net]", UNDO], []],
+  ["a digit that another word follows", ["alice 250[|0]", "bob 2500[| net]", UNDO], []],
+  [
+    "a deletion in a clause that is deleted in two steps",
+    ["alice [not |]", "bob [pay 250 USD in cash.|]", "bob [The Buyer shall |]", UNDO],
+    ["not "],
+  ],
+  [
+    "a deletion in a clause that is deleted, restored and deleted",
+    ["alice [not |]", `bob [${CLAUSE.replace("not ", "")}|]`, "bob undo", "bob redo", UNDO],
+    ["not "],
+  ],
+  ["a number whose following space is deleted", ["alice [250|]", "bob pay [ |]USD", UNDO], ["250USD"]],
+  ["a number whose preceding space is deleted", ["alice [250|]", "bob pay[ |] USD", UNDO], ["pay250"]],
+  ["a replacement that is deleted with its space", ["alice [250|300]", "bob [300 |]", UNDO], ["250USD"]],
+  ["a replacement that is deleted with its space, and its redo", ["alice [250|300]", "bob [300 |]", UNDO, REDO], []],
+  ["a replacement that is deleted alone", ["alice [250|300]", "bob [300|]", UNDO], []],
+  ["a word before deleted words", ["alice [USD|]", "bob [ in cash|]", UNDO], []],
+  ["a digit whose number is deleted", ["alice 25[0|]", "bob [25|]", UNDO], ["0"]],
+  [
+    "a backspaced word beside a deletion",
+    ["alice not[ |]", "alice no[t|]", "alice n[o|]p", "alice [n|]p", "bob [shall |]", UNDO, UNDO, UNDO, UNDO],
+    [],
+  ],
+  ["a revision whose line is deleted", [REVISION, `bob [${CLAUSE.replace("cash", "gold")}\n|]`, UNDO], [CLAUSE]],
+  [
+    "an offline replacement in a deleted clause",
+    ["alice disconnect", "alice [250 |300 ]", `bob [${CLAUSE}|]`, "alice reconnect", UNDO],
+    ["250 "],
+  ],
+  ["a first digit whose number is extended", ["alice [2|3]50", "bob 350[|0]", UNDO], ["2500"]],
+  [
+    "a first digit of a typed number that is extended",
+    ["alice End.[| Or 470.]", "alice [4|5]70", "bob 570[|0]", UNDO],
+    ["4700"],
+  ],
+  ["a first digit whose number is shortened", ["alice [|1]250", "bob 125[0|]", UNDO], ["25"]],
+  ["a deleted digit whose number gets another", ["alice 25[0|]", "bob [2|3]5", UNDO], ["350"]],
+  ["a replacement that is shortened", ["alice [250|300]", "bob 30[0|]", UNDO], ["250"]],
+  ["a first digit before a changed word", ["alice [2|3]50", "bob [USD|EUR]", UNDO], []],
+  ["a first digit whose number another word follows", ["alice [2|3]50", "bob 350[| net]", UNDO], []],
+  ["a first digit whose next word is deleted", ["alice [2|3]50", "bob 350[ USD|]", UNDO], []],
+  ["a typed word that is shortened", ["alice [|fully ]pay", "bob full[y|]", UNDO], []],
+  ["a deleted word before a changed one", ["alice [not |]", "bob pay[|s]", UNDO], []],
+  ["a deletion beside another", ["alice [not |]", "bob [shall |]", UNDO], []],
+  [
+    "typing that is restored, copied and deleted",
+    [TYPING, CUT, "bob undo", PASTE, `bob [${SENTENCE}|]End`, UNDO],
+    [SENTENCE],
+  ],
+  [
+    "typing that is copied with other text, deleted and moved",
+    [TYPING, PASTE, "bob End.[| Notices are written.]", `bob [${SENTENCE}|]End`, CUT, `bob sue.[| ${SENTENCE}]`, UNDO],
+    [SENTENCE],
+  ],
 ])("the undo of %s", async ([, commands, marks]) => {
   const { cluster, alice, bob } = await openPair(TEXT);
   for (const command of commands) {
@@ -121,7 +342,10 @@ function listTaggedWords(document: LatticeDocument) {
   });
 }
 
-it.for([1, 2, 3, 4])("an undo or redo keeps another user's saved change or marks it, with seed %i", async (seed) => {
+const CHANGE_WORKLOADS = [false, true].flatMap((hasFormats) => [1, 2, 3, 4].map((seed) => ({ seed, hasFormats })));
+
+it.for(CHANGE_WORKLOADS)("an undo or redo keeps another user's saved change or marks it, with %o", async (workload) => {
+  const { seed, hasFormats } = workload;
   const random = new RandomEdits(seed);
   let markedCount = 0;
   for (let caseIndex = 0; caseIndex < 150; caseIndex++) {
@@ -171,6 +395,7 @@ it.for([1, 2, 3, 4])("an undo or redo keeps another user's saved change or marks
     if (direction === "redo") await applyAllSteps("undo");
 
     const textChanges = ["deleteWord", "backspaceWord", "strikeWord", "strike", "move"];
+    if (hasFormats) textChanges.push("formatWord", "undoneFormat");
     const other = random.drawItem([
       "unrelated",
       ...(own === "strike" ? ["insert"] : own.endsWith("Word") ? ["strike"] : textChanges),
@@ -187,6 +412,12 @@ it.for([1, 2, 3, 4])("an undo or redo keeps another user's saved change or marks
       await submitStep(bob, word.end - count, new Delta().delete(1));
     }
     if (other === "strikeWord") await submitStep(bob, word.start, new Delta().retain(length, { strike: true }));
+    const formatKey = other.toLowerCase().includes("format")
+      ? random.drawItem(["bold", "italic", "underline", "strike"])
+      : "";
+    if (formatKey !== "") await submitStep(bob, word.start, new Delta().retain(length, { [formatKey]: true }));
+    if (other === "undoneFormat") bob.undo();
+    if (other === "undoneFormat") await advanceTime(SETTLE_MILLIS);
     if (other === "strike") await strikeClause(bob);
     if (other === "move") await moveClause(bob, "End\n");
     if (other === "insert") {
@@ -196,7 +427,8 @@ it.for([1, 2, 3, 4])("an undo or redo keeps another user's saved change or marks
     await applyAllSteps(direction);
 
     const words = listClauseWords();
-    const violations = words.filter(({ tag, isStruck }) => {
+    const violations = words.filter(({ op, tag, isStruck }) => {
+      if (formatKey !== "") return other === "formatWord" && tag === word.tag && !op.attributes?.[formatKey];
       if (other === "move") return words.filter((candidate) => candidate.tag === tag).length > 1;
       if (other === "insert") return isStruck !== words[0]!.isStruck;
       return !isStruck && (other === "strike" || tag === word.tag);
@@ -216,3 +448,109 @@ it.for([1, 2, 3, 4])("an undo or redo keeps another user's saved change or marks
   }
   expect(markedCount).toBeGreaterThan(50);
 });
+
+const CLAUSE_WORDS = "the Buyer Seller shall not pay deliver within thirty days of any notice 250 USD goods".split(" ");
+
+it.for([1, 2, 3, 4, 7, 11])("an undo marks its moved text, and no equal text elsewhere, with seed %i", async (seed) => {
+  const random = new RandomEdits(seed);
+  let markedCount = 0;
+  for (let caseIndex = 0; caseIndex < 100; caseIndex++) {
+    const drawTexts = (length: number) => Array.from({ length }, () => `${random.drawItem(CLAUSE_WORDS)} `);
+    const createWords = (owner: string, texts: string[]) =>
+      new Delta(texts.map((insert, index) => ({ insert, attributes: { link: `https://${owner}/${index}` } })));
+    const phrase = drawTexts(1 + random.drawInteger(6));
+    const base = new Delta();
+    for (let lineIndex = 0; lineIndex < 4; lineIndex++) {
+      // The words beside the phrase differ from its own, because no reader can tell which of two equal neighbors is restored.
+      const texts = [...drawTexts(7), "if ", ...(lineIndex === 2 ? [] : phrase), "when ", ...drawTexts(7)];
+      for (const op of createWords(`line${lineIndex}`, texts).ops) base.push(op);
+      base.insert("\n");
+    }
+    const { alice, bob } = await openPair(base.insert("End\n"));
+    const listWords = (document: LatticeDocument, owner: string) =>
+      listTaggedWords(document).filter(({ tag }) => tag.includes(owner));
+    const submitEdit = async (index: number, delta: Delta, undo: "step" | "extend" = "step") => {
+      void bob.submit(new Delta().retain(index).concat(delta), { undo });
+      await advanceTime(random.drawItem([0, 500]));
+    };
+    void alice.submit(new Delta().retain(listWords(alice, "line2")[8]!.start).concat(createWords("alice", phrase)));
+    await advanceTime(SETTLE_MILLIS);
+
+    const actions: string[] = [];
+    for (let sessionCount = 1 + random.drawInteger(3); sessionCount > 0; sessionCount--) {
+      const isOffline = random.drawInteger(3) === 0;
+      if (isOffline) bob.disconnect();
+      const owner = random.drawItem(["alice", "alice", "line0", "line3"]);
+      const words = listWords(bob, owner).slice(
+        owner === "alice" ? 0 : 8,
+        owner === "alice" ? undefined : 8 + phrase.length,
+      );
+      const [start, end] = [words[0]!.start, words.at(-1)!.end];
+      const action = random.drawItem(["moveLine", "deleteWords", "backspace"]);
+      actions.push(`${action} ${owner} isOffline=${isOffline}`);
+      if (action === "moveLine") {
+        const lineStart = bob.getText().lastIndexOf("\n", start) + 1;
+        const line = bob.getContents().slice(lineStart, bob.getText().indexOf("\n", end) + 1);
+        await submitEdit(lineStart, new Delta().delete(line.length()));
+        await submitEdit(random.drawItem([0, bob.getText().indexOf("End")]), line);
+        const revised = random.drawItem(listWords(bob, "line2"));
+        const revision = createWords(`bob${sessionCount}`, ["revised "]).delete(revised.end - revised.start);
+        await submitEdit(revised.start, revision);
+      } else {
+        const boundaries =
+          action === "backspace"
+            ? Array.from({ length: end - start }, (_, offset) => start + offset)
+            : words.map((word) => word.start);
+        let [stepCount, deletionEnd] = [0, end];
+        for (const boundary of boundaries.reverse()) {
+          const startsStep = stepCount === 0 || random.drawInteger(4) === 0;
+          if (startsStep) stepCount++;
+          await submitEdit(boundary, new Delta().delete(deletionEnd - boundary), startsStep ? "step" : "extend");
+          deletionEnd = boundary;
+        }
+        for (; stepCount > 0; stepCount--) {
+          bob.undo();
+          await advanceTime(random.drawItem([0, 500]));
+        }
+      }
+      if (isOffline) bob.reconnect();
+      await advanceTime(SETTLE_MILLIS);
+    }
+    const listOtherTags = () => listTaggedWords(bob).flatMap(({ tag }) => (tag.includes("alice") ? [] : tag));
+    const otherTags = listOtherTags();
+    alice.undo();
+    await advanceTime(2 * SETTLE_MILLIS);
+
+    const marks = bob.getConflicts();
+    const description = JSON.stringify({ caseIndex, actions, phrase, text: bob.getText(), marks });
+    const isMarked = ({ start, end }: { start: number; end: number }) =>
+      marks.some((mark) => mark.start < end - 1 && start < mark.end);
+    expect(listOtherTags(), description).toEqual(otherTags);
+    expect(listTaggedWords(bob).filter(isMarked), description).toEqual(listWords(bob, "alice"));
+    if (marks.length > 0) markedCount++;
+    for (const document of [alice, bob]) document.close();
+  }
+  expect(markedCount).toBeGreaterThan(40);
+});
+
+for (const { name, commands, marks } of [
+  {
+    name: "does not mark new text that equals its user's earlier deletion",
+    commands: ["alice End[| the]", "bob End[ the|]", "bob in[| the] cash", UNDO],
+    marks: [],
+  },
+  {
+    name: "does not mark an equal word beside text that is restored in parts",
+    commands: ["alice [|so not ]not sue", "bob [so not |]not sue", "bob [|so ]not sue", "bob so [|not ]not sue", UNDO],
+    marks: ["so not "],
+  },
+]) {
+  it.fails(name, async () => {
+    const { cluster, alice, bob } = await openPair(TEXT);
+    for (const command of commands) {
+      runCommand(command.startsWith("alice") ? alice : bob, command.slice(command.indexOf(" ") + 1));
+      await advanceTime(2 * SETTLE_MILLIS);
+    }
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(marks);
+  });
+}

@@ -351,14 +351,20 @@ describe("undo", () => {
     expect([cluster.conflicts.listMarkedTexts(), overlaps]).toEqual([expected, expected.map((text) => `bob: ${text}`)]);
   });
 
-  it("follows the text, and leaves no mark for a formatted word", async () => {
+  it.for([
+    { isFormatUndone: false, marks: ["250"], requests: ["PUT"] },
+    { isFormatUndone: true, marks: [], requests: [] },
+  ])("follows a formatted word, and marks $marks if isFormatUndone=$isFormatUndone", async (options) => {
     const { cluster, alice, bob } = await openPair(CONTRACT);
     applyChange(alice, "[250|300]");
     await advanceTime(SETTLE_MILLIS);
     void bob.submit(new Delta().retain(CONTRACT.indexOf("250")).retain(3, { bold: true }));
     await advanceTime(SETTLE_MILLIS);
+    if (options.isFormatUndone) bob.undo();
+    await advanceTime(SETTLE_MILLIS);
     alice.undo();
     await advanceTime(SETTLE_MILLIS);
-    expect([cluster.log.getText(), cluster.conflicts.requests]).toEqual([CONTRACT, []]);
+    expect([cluster.log.getText(), cluster.conflicts.requests]).toEqual([CONTRACT, options.requests]);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(options.marks);
   });
 });

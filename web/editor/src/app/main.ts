@@ -7,7 +7,7 @@ import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
-import { showStoredText } from "./stored-text.js";
+import { isFinalFailure, showStoredText } from "./stored-text.js";
 import { TokenRenewal } from "./token-renewal.js";
 import { connectHostPage } from "./token-sources.js";
 
@@ -49,7 +49,9 @@ async function openLinkedDocument(): Promise<void> {
   const token = new AccessToken(link, urls);
   const client = new LatticeClient({ urls, token: () => Promise.resolve(token.value) });
   try {
-    tokenRenewal = new TokenRenewal(mountEditorPage(client, await openDocument(client, token)), token);
+    const context = mountEditorPage(client, await openDocument(client, token));
+    tokenRenewal = new TokenRenewal(context, token);
+    if (context.liveDocument.role === "viewer") showStoredText(token, context.notices).catch(console.error);
   } catch (error) {
     const { role, doc } = token.claims;
     const mayCreate = hasCode(error, "document_not_found") && role !== "viewer" && doc?.endsWith("*");
@@ -61,7 +63,7 @@ async function openLinkedDocument(): Promise<void> {
       );
     }
     showOpenFailure(error, ...details);
-    showStoredText(error, token, notices).catch(console.error);
+    if (isFinalFailure(error)) showStoredText(token, notices).catch(console.error);
     const followToken = (value: string) => token.isRenewal(value) && (location.hash = formatHash("token", value));
     if (hasCode(error, "token_expired")) {
       client.close();

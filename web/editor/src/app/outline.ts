@@ -36,12 +36,23 @@ function getLineStart(doc: Node, position: number): number {
   return TextSelection.near(doc.resolve(position)).$from.start();
 }
 
+/** Returns a test for a pointer that is down on `element`. Firefox sets no `:active` after a cancelled `mousedown`. */
+function watchPointerPress(element: HTMLElement): () => boolean {
+  let isPressed = false;
+  element.addEventListener("pointerdown", ({ button }) => (isPressed = button === 0));
+  for (const type of ["pointerup", "pointercancel", "contextmenu"]) {
+    window.addEventListener(type, () => (isPressed = false), { capture: true });
+  }
+  return () => isPressed;
+}
+
 /** Each button stays with its line through all edits, although the list itself is updated only periodically. */
 export function createOutline({ binding }: EditorContext): HTMLElement {
   const { view } = binding;
   const list = createElement("div");
   const groups = new ChildGroups(list);
   const positionsByButton = new Map<HTMLElement, number>();
+  const isPressed = watchPointerPress(list);
 
   const moveToLine = (button: HTMLElement) => {
     const { doc, tr } = view.state;
@@ -56,7 +67,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
   };
   const updateList = () => {
     // A button that moved between the press and the release of the mouse button would not be clicked.
-    if (list.matches(":active")) {
+    if (isPressed()) {
       scheduleUpdate();
       return;
     }

@@ -22,6 +22,7 @@ import { RenderBuffer } from "./render-buffer.js";
 import { preserveVisibleText } from "./scroll-anchor.js";
 import { convertLocalTransform } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
+import { findNearestUser, type UndisplayedChange } from "./undisplayed-changes.js";
 import { isTyping, UndoGrouping } from "./undo-grouping.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
@@ -58,8 +59,8 @@ export class EditorBinding {
   readonly #readOnlyGuard: ReadOnlyGuard;
   readonly #updateListeners = new Set<UpdateListener>();
   readonly #unsubscribers: (() => void)[];
-  /** The buffered changes one by one, or null once a local edit or a partial rendering has transformed them. */
-  #undisplayedChanges: Change[] | null = [];
+  /** The buffered changes. Those that a local edit or a partial rendering has transformed are one change. */
+  #undisplayedChanges: UndisplayedChange[] = [];
   #frameRequestId: number | null = null;
   #lastEditMillis = 0;
 
@@ -174,16 +175,17 @@ export class EditorBinding {
       insertsFirst ||
       this.#followsOwnTyping(insertIndex) ||
       (appendsToLastLine(transaction, insertIndex) && this.#buffer.startsLineAt(insertIndex));
+    const nearestUser = this.#findNearestUser();
     this.#buffer.rebase(doc, screenEdit, hasPriority, (rebasedEdit) => {
       if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
-      const changes = this.#undisplayedChanges ?? [];
+      const changes = this.#undisplayedChanges;
       const rebased = changes.length > 0 ? { original: screenEdit, changes } : undefined;
       // The document's "rejected" and "error" events report an edit that is not saved.
       this.#liveDocument.submit(edit, { undo, rebased, insertsFirst }).catch(() => {});
     });
-    this.#forgetUndisplayedChanges();
+    this.#mergeUndisplayedChanges(nearestUser);
   }
 
   #followsOwnTyping(screenIndex: number): boolean {
@@ -224,7 +226,7 @@ export class EditorBinding {
   #handleChange(change: Change): void {
     this.#buffer.append(change.delta);
     this.#remoteEnters.handleChange(change);
-    this.#undisplayedChanges?.push(change);
+    this.#undisplayedChanges.push(change);
     if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#renderUnlessSelecting();
     this.#scheduleRender();
   }
@@ -244,18 +246,20 @@ export class EditorBinding {
 
   #render(): void {
     if (this.#buffer.editCount === 0) {
-      this.#forgetUndisplayedChanges();
+      this.#undisplayedChanges = [];
       return;
     }
     // The browser reports a caret movement in a later task, which a frame may precede. The update
     // would then restore the old selection, so ProseMirror must read the current one first.
     if (this.view.hasFocus()) this.view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
-    if (this.view.composing) this.#renderOutsideComposition();
+    // A view that becomes read-only during a composition is not told of its end.
+    if (this.view.composing && this.view.editable) this.#renderOutsideComposition();
     else this.#renderEdit(this.#buffer.takeAll());
   }
 
-  #renderEdit(delta: Delta): void {
-    this.#forgetUndisplayedChanges();
+  /** `nearestUser` is credited with what remains in the buffer. */
+  #renderEdit(delta: Delta, nearestUser?: string): void {
+    this.#mergeUndisplayedChanges(nearestUser);
     if (delta.ops.length === 0) return;
     const mayBeConcurrent =
       this.#liveDocument.status !== "saved" || Date.now() - this.#lastEditMillis < CONCURRENCY_MILLIS;
@@ -271,8 +275,16 @@ export class EditorBinding {
     this.#publishSelection();
   }
 
-  #forgetUndisplayedChanges(): void {
-    this.#undisplayedChanges = this.#buffer.editCount === 0 ? [] : null;
+  /** Returns the user whose buffered change an edit at the caret is most likely to collide with. */
+  #findNearestUser(): string | undefined {
+    if (this.#undisplayedChanges.length === 0) return undefined;
+    const { doc, selection } = this.view.state;
+    return findNearestUser(this.#undisplayedChanges, convertPositionToIndex(doc, selection.head));
+  }
+
+  #mergeUndisplayedChanges(user: string | undefined): void {
+    const isEmpty = user === undefined || this.#buffer.editCount === 0;
+    this.#undisplayedChanges = isEmpty ? [] : [{ delta: this.#buffer.composeEdits(), user }];
   }
 
   /** Redrawing the line that an input method is composing in can end or corrupt the composition. */
@@ -280,9 +292,10 @@ export class EditorBinding {
     const { doc, selection } = this.view.state;
     const startIndex = convertPositionToIndex(doc, selection.$from.start());
     const newlineIndex = convertPositionToIndex(doc, selection.$to.end());
+    const nearestUser = this.#findNearestUser();
     // ProseMirror may reuse the element of any line between two changes, so each side gets an update of its own.
-    this.#renderEdit(this.#buffer.takeOutsideLine(0, newlineIndex));
-    this.#renderEdit(this.#buffer.takeOutsideLine(startIndex, newlineIndex));
+    this.#renderEdit(this.#buffer.takeOutsideLine(0, newlineIndex), nearestUser);
+    this.#renderEdit(this.#buffer.takeOutsideLine(startIndex, newlineIndex), nearestUser);
   }
 
   #applyWithoutSubmitting(transaction: Transaction): void {

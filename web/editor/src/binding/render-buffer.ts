@@ -44,9 +44,11 @@ export class RenderBuffer {
     return false;
   }
 
-  /** Bounds a buffer that cannot be rendered yet. */
-  composeEdits(): void {
-    this.#replaceEdits(composeDeltas(this.#edits));
+  /** Bounds a buffer that cannot be rendered yet, and returns its one edit. */
+  composeEdits(): Delta {
+    const buffered = composeDeltas(this.#edits);
+    this.#replaceEdits(buffered);
+    return buffered;
   }
 
   takeAll(): Delta {

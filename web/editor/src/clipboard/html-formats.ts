@@ -26,8 +26,6 @@ const MIN_BOLD_WEIGHT = 600;
 const MIN_SCRIPT_RAISE_POINTS = 2;
 /** A smaller offset of a separate word of full size only aligns it. */
 const MIN_WORD_RAISE_POINTS = 3;
-/** About the width of a space. */
-const MIN_GAP_POINTS = 3;
 const LINE_HEIGHT_POINTS = 14;
 const POINTS_PER_INDENT = 36;
 
@@ -78,21 +76,6 @@ function readAlignmentPoints(element: Element, style: Style): number {
     /^\d/.test(element.textContent) &&
     /\d$/.test(element.previousSibling?.textContent ?? "");
   return isRaisedDigit ? MIN_SCRIPT_RAISE_POINTS : readPoints(style, "vertical-align");
-}
-
-/** Returns whether the inline `element` is displayed apart from the text on its `side`. */
-export function hasGap(element: Element, style: Style, side: "left" | "right"): boolean {
-  const float = style.get("float") ?? "none";
-  const isOutOfFlow = float !== "none" || /^(absolute|fixed)$/.test(style.get("position") ?? "");
-  const isDropCapital = float === "left" && /^\p{P}?\p{L}$/u.test(element.textContent);
-  if (style.get("display") === "table-cell" || (isOutOfFlow && !isDropCapital && element.textContent !== ""))
-    return true;
-  const hasFixedWidth = style.get("display") === "inline-block" && (style.has("width") || style.has("min-width"));
-  // A drop capital and a padded box, such as a search highlight, can be parts of a word.
-  if (float !== "none") return hasFixedWidth;
-  const isBox = readPoints(style, "padding-left") === readPoints(style, "padding-right");
-  const points = readPoints(style, `margin-${side}`) + (isBox ? 0 : readPoints(style, `padding-${side}`));
-  return hasFixedWidth || points >= MIN_GAP_POINTS;
 }
 
 /** Returns the format of the lines inside the block `element`. */

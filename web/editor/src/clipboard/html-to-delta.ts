@@ -1,7 +1,8 @@
 import { type Attributes, type Delta, normalizeText } from "@lattice-docs/client";
 import { clampIndent, DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { replaceFormFields } from "./form-fields.js";
-import { hasGap, readBlockFormat, readInlineAttributes } from "./html-formats.js";
+import { readBlockFormat, readInlineAttributes } from "./html-formats.js";
+import { hasGap, hasItemGaps, hasUncertainGap, isDropCapital } from "./html-gaps.js";
 import { createStyleReader, type Style, type StyleReader } from "./html-styles.js";
 import { isFromLibreOffice, parseLibreOfficeHtml } from "./libreoffice.js";
 import { LineBuilder } from "./line-builder.js";
@@ -14,6 +15,7 @@ import {
   LITERAL_LABELS,
   NOTES,
   type PasteConversion,
+  UNCERTAIN_GAPS,
   UNKNOWN_LIST_START,
   UNKNOWN_SYMBOLS,
 } from "./paste-conversions.js";
@@ -119,7 +121,8 @@ class HtmlConverter {
     if (isPhrase) clauseNumbers.clear();
     else if (this.#mayStartWithinList) this.#conversions.add(UNKNOWN_LIST_START);
     const hasWholeLines = isForeign
-      ? !isPhrase && (structuredLineIndexes.has(0) || structuredLineIndexes.has(lineCount - 1))
+      ? body.matches("[data-whole-lines] > *") ||
+        (!isPhrase && (structuredLineIndexes.has(0) || structuredLineIndexes.has(lineCount - 1)))
       : sliceDepths.startsWith("0 0");
     const conversions = this.#conversions;
     return { contents: main.delta, notes: notes.delta, conversions, isForeign, hasWholeLines, clauseNumbers };
@@ -184,6 +187,7 @@ class HtmlConverter {
     if (conversion?.dropsContent || isIgnored(element, style)) return;
     const context = { ...createInnerContext(element, style, outer), isInvisible };
     const { builder, attributes } = context;
+    if (hasUncertainGap(element, this.#readStyle)) this.#conversions.add(UNCERTAIN_GAPS);
     const replacementText = readReplacementText(element, style);
     if (conversion === NOTES && builder !== this.#notes) {
       const position = { lineFormat: DEFAULT_LINE_FORMAT, isInsideCell: false, itemLineIndex: undefined };
@@ -204,11 +208,8 @@ class HtmlConverter {
       const [, prefix = "", suffix = ""] = AFFIXES_BY_SELECTOR.find(([selector]) => element.matches(selector)) ?? [];
       if (hasGap(element, style, "left")) builder.appendGap(outer.attributes);
       builder.appendText(prefix, attributes);
-      this.#visitChildren(
-        element,
-        context,
-        /^inline-(flex|grid)$/.test(style.get("display") ?? "") ? "gap" : undefined,
-      );
+      const hasItems = /^inline-(flex|grid)$/.test(style.get("display") ?? "");
+      this.#visitChildren(element, context, hasItems && hasItemGaps(element, this.#readStyle) ? "gap" : undefined);
       this.#visitText(suffix, context);
       if (hasGap(element, style, "right")) builder.appendGap(outer.attributes);
     }
@@ -337,6 +338,9 @@ function readReplacementText(element: Element, style: Style): string | null {
   if (element instanceof HTMLInputElement) {
     return ["checkbox", "radio"].includes(element.type) ? formatCheckBox(element.checked) : element.value;
   }
+  // A float is a block, whose surrounding whitespace is not displayed.
+  if (element.childElementCount === 0 && /\s/.test(element.textContent) && isDropCapital(element, style))
+    return element.textContent.replace(COLLAPSIBLE_WHITESPACE, "");
   // Word writes tabs and runs of ordinary spaces as no-break spaces in a marked span.
   const tabCount = /^\d\d?$/.exec(style.get("mso-tab-count") ?? "")?.[0];
   if (tabCount !== undefined) return "\t".repeat(Number(tabCount));

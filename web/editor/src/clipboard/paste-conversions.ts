@@ -56,6 +56,11 @@ export const UNKNOWN_LIST_START: PasteConversion = {
   dropsContent: false,
 };
 
+export const UNCERTAIN_GAPS: PasteConversion = {
+  message: "The page's layout positioned some parts of words or numbers, so check the spaces in them.",
+  dropsContent: false,
+};
+
 export const UNKNOWN_SYMBOLS: PasteConversion = {
   message: "Some symbols depend on their font, so check them.",
   dropsContent: false,

@@ -33,8 +33,8 @@ export class ConflictReview {
     this.element = createElement("div", { hidden: true }, this.#list, label);
   }
 
-  /** Displays the open conflicts, and rejects unless the user has accepted each of them. Returns whether there are any. */
-  async requireAcceptance(): Promise<boolean> {
+  /** Displays the open conflicts, and rejects unless the user has accepted each of them. Returns their IDs. */
+  async requireAcceptance(): Promise<readonly string[]> {
     const conflicts = await this.#readConflicts();
     const getName =
       conflicts.length > 0 ? await readNameLookup(this.#client.getHistory(this.#liveDocument.id)) : String;
@@ -48,7 +48,7 @@ export class ConflictReview {
     if (conflicts.length > 0 && !this.#acceptance.checked) {
       throw new Error("Not frozen: conflicting changes are unresolved. Ask their authors to choose a wording.");
     }
-    return conflicts.length > 0;
+    return this.#displayedIds;
   }
 
   async #readConflicts(): Promise<StoredConflict[]> {

@@ -1,7 +1,7 @@
-import { Delta } from "@lattice-docs/client";
+import { Delta, type LatticeError } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { POLL_OPTIONS } from "../support/editor-window.js";
-import { test } from "../support/scenario.js";
+import { type Scenario, test } from "../support/scenario.js";
 
 // Each edit applies to "one\nabnicd\n", in which "ni" is being composed.
 const REMOTE_EDITS = [
@@ -59,4 +59,54 @@ test("one undo reverts a composition over a selection of several lines", async (
   await editor.press("Mod+z");
 
   await scenario.expectConvergence(editor, "The Seller\nRisk passes\n");
+});
+
+/** Returns "frozen", or the code of the refusal. */
+function freezeLatestVersion(scenario: Scenario): Promise<string> {
+  const history = scenario.createClient("operator").getHistory(scenario.documentId);
+  return history.freezeDocument("latest").then(
+    () => "frozen",
+    (error: unknown) => (error as LatticeError).code,
+  );
+}
+
+// Each edit applies to "Pay 250wan USD now.\nEnd\n", in which "wan" is being composed.
+test.for([
+  { name: "replaces the number", edit: new Delta().retain(4).insert("300").delete(3), expected: ["万"] },
+  { name: "deletes the words", edit: new Delta().retain(4).delete(10), expected: ["万"] },
+  { name: "deletes the line", edit: new Delta().delete(20), expected: ["万"] },
+  { name: "strikes the line", edit: new Delta().retain(19, { strike: true }), expected: ["万"] },
+  { name: "replaces another word", edit: new Delta().retain(15).insert("soon").delete(3), expected: [] },
+])("a commit after a withheld edit that $name has the marks $expected", async ({ edit, expected }, { scenario }) => {
+  const { editor, remote } = await scenario.start("Pay 250 USD now.\nEnd\nLast\n");
+  await editor.select(7);
+  await editor.compose("wan");
+  await expect.poll(() => remote.getText(), POLL_OPTIONS).toContain("250wan");
+  // After this, neither the SDK nor the owner watches the composed word.
+  await editor.page.waitForTimeout(3500);
+
+  await remote.submit(edit);
+  await remote.submit(new Delta().retain(remote.getLength() - 1).insert("!"));
+  await expect.poll(() => editor.getText(), POLL_OPTIONS).toContain("Last!");
+  await editor.commitComposition("万");
+
+  await expect.poll(() => remote.getText(), POLL_OPTIONS).toContain("万");
+  await editor.waitForStatus("Saved");
+  const freeze = await freezeLatestVersion(scenario);
+  expect(freeze).toBe(expected.length > 0 ? "open_conflicts" : "frozen");
+  await expect
+    .poll(() => remote.getConflicts().map(({ text }) => text), POLL_OPTIONS)
+    .toEqual(expected.map((text): unknown => expect.stringContaining(text)));
+});
+
+test("a freeze during a composition displays the withheld edits", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("Do not pay.\nEnd\n");
+  await editor.select(11);
+  await editor.compose("mei");
+  await expect.poll(() => remote.getText(), POLL_OPTIONS).toContain("pay.mei");
+  await remote.submit(new Delta().retain(3).delete(4));
+
+  expect(await freezeLatestVersion(scenario)).toBe("frozen");
+
+  await editor.waitForText("Do pay.mei\nEnd\n");
 });

@@ -30,6 +30,10 @@ async function exportAndClear(scenario: Scenario, contents: Delta) {
 test.for([
   { name: "a contract", contents: CONTRACT },
   { name: "a single clause", contents: createLines(["Fees", CLAUSE]) },
+  { name: "a final heading of spaces", contents: createLines(["Fees"], [" ", { block: "h1" }]) },
+  { name: "a single heading", contents: createLines(["Fees ", { block: "h1" }]) },
+  { name: "a single centered line", contents: createLines(["Fees", { align: "center" }]) },
+  { name: "an empty, centered last line", contents: createLines(["Fees"], ["", { align: "center" }]) },
 ])("the HTML export of $name pastes back unchanged", async ({ contents }, { scenario }) => {
   const { editor, html } = await exportAndClear(scenario, contents);
 
@@ -51,6 +55,23 @@ test("an HTML export that is copied from a browser tab pastes back unchanged", a
   await editor.press("Mod+v");
 
   await scenario.expectConvergence(editor, CONTRACT);
+});
+
+test("a word that is copied from an HTML export brings no line format", async ({ scenario }) => {
+  const { editor, html } = await exportAndClear(scenario, createLines(["Fees apply", { block: "h1" }]));
+  const exportPage = await editor.page.context().newPage();
+  await exportPage.setContent(html);
+  await exportPage
+    .locator("h1")
+    .evaluate(({ firstChild }) => getSelection()!.setBaseAndExtent(firstChild!, 0, firstChild!, 4));
+  await exportPage.keyboard.press("ControlOrMeta+c");
+  await exportPage.close();
+
+  await editor.select(0);
+  await editor.press("Mod+v");
+
+  await scenario.expectConvergence(editor, "Fees\n");
+  expect(await editor.textbox.locator("h1").count()).toBe(0);
 });
 
 test("an HTML export runs in the direction that the editor displays", async ({ scenario }) => {

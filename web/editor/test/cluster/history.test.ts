@@ -310,6 +310,37 @@ test("a freeze lists other users' open conflicts, and proceeds only once they ar
   await editor.waitForStatus("Frozen for signing");
 });
 
+test("a freeze stops at a conflict that is marked after the accepted list was read", async ({ scenario }) => {
+  const { editor } = await scenario.start("Pay 300500 in 1430 days.\n", { user: "operator" });
+  const { page } = editor;
+  const storeMark = (id: number, start: number, end: number) =>
+    scenario.createClient("carol").request(`/v1/documents/${scenario.documentId}/conflicts/${id}`, {
+      method: "PUT",
+      body: { seq: 1, start, end, users: ["bob"] },
+    });
+  const acceptance = page.getByLabel("Freeze these passages as they now read");
+  const listItems = page.getByRole("list", { name: "Open conflicts" }).getByRole("listitem");
+  await storeMark(1, 4, 10);
+  await clickButton(page, "History");
+  await clickButton(page, "Freeze for signing…");
+  await clickButton(page, "Freeze");
+  await acceptance.check();
+  await page.route(/\/freeze/, async (route) => {
+    if (route.request().method() === "POST") await storeMark(2, 14, 18);
+    await route.continue();
+  });
+
+  await clickButton(page, "Freeze");
+
+  await expect.poll(() => listItems.count(), POLL_OPTIONS).toBe(2);
+  expect(await acceptance.isChecked()).toBe(false);
+  expect(await scenario.createClient("victor").getHistory(scenario.documentId).readFreeze()).toBeNull();
+  await page.unroute(/\/freeze/);
+  await acceptance.check();
+  await clickButton(page, "Freeze");
+  await editor.waitForStatus("Frozen for signing");
+});
+
 test("the default comparison of a restore credits the restored words to their author", async ({ scenario }) => {
   const { editor, remote } = await scenario.start("Pay\n", { user: "operator" });
   const carol = await scenario.createClient("carol").openDocument(scenario.documentId);

@@ -1,6 +1,7 @@
 // The browser skips the layout of lines outside the viewport, which must not affect editing or the DOM structure.
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
+import { getBrowserName } from "../support/browser.js";
 import { startBusyDocument } from "../support/busy-document.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { CLAUSE, createLines } from "../support/lines.js";
@@ -179,3 +180,27 @@ test("a paragraph format of every clause is one edit in each window, and one und
   await expect.poll(countJustifiedLines, POLL_OPTIONS).toBe(0);
   expect(await scenario.readLog(1)).toHaveLength(2);
 });
+
+// Chromium takes quadratic time for that selection while any element is skipped.
+test
+  .skipIf(getBrowserName() === "firefox")
+  .fails("no line or outline entry is skipped from Select All until the selection collapses", async ({ scenario }) => {
+    const { editor } = await scenario.start(
+      createLines(...LINES.map((line): [string, typeof CLAUSE] => [line, CLAUSE])),
+    );
+    const countSkippedElements = () =>
+      editor.page
+        .locator(".lattice-document > *, .outline button")
+        .evaluateAll(
+          (elements) => elements.filter((item) => !item.checkVisibility({ contentVisibilityAuto: true })).length,
+        );
+    await editor.select(0);
+
+    await editor.press("Mod+a");
+
+    await expect.poll(countSkippedElements, POLL_OPTIONS).toBe(0);
+    await editor.press("ArrowLeft");
+    await expect.poll(countSkippedElements, POLL_OPTIONS).toBeGreaterThan(LINES.length);
+    await editor.type("x");
+    await scenario.expectConvergence(editor, `x${TEXT}`);
+  });

@@ -199,6 +199,32 @@ test.for([
     "Fee 10 500",
   ],
   [
+    "inline flex items without a gap",
+    "<p>Fee <span style=display:inline-flex><span>$1</span><span>,250</span></span> <span style=display:inline-flex;gap:0>un<mark>enforce</mark>able</span></p>",
+    "Fee $1,250 unenforceable",
+  ],
+  [
+    "inline flex items that are spread, stacked, padded or sized",
+    [
+      "<span style=display:inline-flex;width:200px;justify-content:space-between><span>1</span><span>2</span></span>",
+      "<span style=display:inline-flex;flex-direction:column><span>3</span><span>4</span></span>",
+      "<span style=display:inline-flex><span style=padding:9px>5</span><span style=padding:9px>6</span></span>",
+      "<span style=display:inline-flex><span style=width:40px>7</span><span>8</span></span>",
+    ].join(" "),
+    "1 2 3 4 5 6 7 8",
+  ],
+  [
+    "a floated first character",
+    "<p><span style=float:left;font-size:40px>3</span>0 days</p><p><span style=float:left>\n T\n</span>he Buyer</p>",
+    "30 days\nThe Buyer",
+  ],
+  [
+    "a clause number in the margin",
+    "<p style=padding-left:40px><span style=float:left;margin-left:-40px>5</span>30 days</p>",
+    "5 30 days",
+  ],
+  ["a floated clause number", "<p><span style=float:left;margin-right:9px>1</span>30 days</p>", "1 30 days"],
+  [
     "CSS table cells",
     "<div style=display:table><span style=display:table-cell>10</span><span style=display:table-cell>500</span></div>",
     "10 500",
@@ -343,4 +369,82 @@ test("a plain-text paste of the editor's own copy adds no notation", async ({ sc
 
   await editor.lines.nth(1).getByText("May").waitFor();
   expect(await editor.getText()).toBe("May 1st\nMay 1st\n");
+});
+
+test.for([
+  { html: "<p><span style=position:absolute>12</span><span style=position:absolute>50</span></p>", hasNotice: true },
+  { html: "<div style=display:flex><span>12</span><span>50</span></div>", hasNotice: true },
+  { html: "<div style=display:flex;gap:9px><span>12</span><span>50</span></div>", hasNotice: false },
+  ...[
+    "<span>12</span><span style=margin-inline-start:12px>50</span>",
+    "<span style=padding-inline:12px>12</span><span>50</span>",
+    "<span><a style=padding:12px>12</a></span><span>50</span>",
+    "<span>12</span><i class=icon></i><span>50</span>",
+    "<span style='margin-inline-end:calc(.25rem*4)'>12</span><span>50</span>",
+  ].map((items) => ({ html: `<p><span style=display:inline-flex>${items}</span></p>`, hasNotice: true })),
+  { html: "<p>12 <span style=position:absolute>50</span></p>", hasNotice: false },
+])("a space between the parts of $html has a notice: $hasNotice", async ({ html, hasNotice }, { scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({ "text/html": `${html}<p>End</p>` });
+
+  await scenario.expectConvergence(editor, "12 50\nEnd\n");
+  const notices = await editor.page.getByRole("alert").allTextContents();
+  expect(notices.join("").includes("check the spaces")).toBe(hasNotice);
+});
+
+test.for([
+  "<span style=display:inline-flex><span>3</span><span>0</span></span>",
+  "<span style=display:inline-flex>3<wbr>0</span>",
+  "<span style=float:left>3</span>0",
+])("digits of %s are joined with a notice", async (html, { scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({ "text/html": `<p>${html}</p><p>End</p>` });
+
+  await scenario.expectConvergence(editor, "30\nEnd\n");
+  expect((await editor.page.getByRole("alert").allTextContents()).join("")).toContain("check the spaces");
+});
+
+// Chromium copies a float without its trailing space.
+test.for([
+  ["<span style=float:left;margin-right:20px>A </span>Buyer", "A Buyer", true],
+  ["<b><span style=float:left>B</span></b>Payment", "B Payment", true],
+  ["<span style=float:left;margin-right:20px>C</span>30 days", "C 30 days", true],
+  ["<span style=float:left>A</span>greement", "Agreement", true],
+  ["<span style=float:left>T</span>HE BUYER", "THE BUYER", true],
+  ["<span style=float:left;margin-right:6px>T</span>he Buyer", "The Buyer", false],
+  ["<span style=float:left>A</span> Buyer", "A Buyer", true],
+] as const)("the floated letter of %s is pasted as %j", async ([html, expected, hasNotice], { scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(editor, `<p id=first>Start</p><p>${html}</p><p id=last>End</p>`);
+
+  await scenario.expectConvergence(editor, `Start\n${expected}\nEnd\n`);
+  const notices = await editor.page.getByRole("alert").allTextContents();
+  expect(notices.join("").includes("check the spaces")).toBe(hasNotice);
+});
+
+// Neither browser's clipboard has its state.
+test.fails("a changed check box is pasted as displayed", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(
+    editor,
+    "<p id=first>Agreed <input id=box type=checkbox></p><p id=last>End</p><script>box.checked = true</script>",
+  );
+
+  await editor.lines.getByText("End").waitFor();
+  expect(await editor.getText()).toBe("Agreed ☒\nEnd\n");
+});
+
+test("the columns of a flex layout are pasted without a notice", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({
+    "text/html": "<div style=display:flex><div><p>One</p></div><div><p>Two</p></div></div>",
+  });
+
+  await scenario.expectConvergence(editor, "One\nTwo\n");
+  expect((await editor.page.getByRole("alert").allTextContents()).join("")).toBe("");
 });

@@ -1,6 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
-import { POLL_OPTIONS } from "../support/editor-window.js";
+import { getBrowserName } from "../support/browser.js";
+import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { test } from "../support/scenario.js";
 
 test("after its own Enter, a caret stays with its line when another user adds one above", async ({ scenario }) => {
@@ -105,3 +106,35 @@ test("a line stays in position while others add and delete lines just above the 
     expect(Math.abs((await measureTop(false)) - initialTop)).toBeLessThan(2);
   }
 });
+
+// Only Chromium has groups.
+test
+  .skipIf(getBrowserName() === "firefox")
+  .fails("a line stays in position while inserts above it split its group", async ({ scenario }) => {
+    // The wrapped lines are much higher than the estimate for lines that were never laid out.
+    const lines = Array.from({ length: 400 }, (_, index) => `line ${index} ${"and more words ".repeat(40)}\n`);
+    const { editor, remote } = await scenario.start(lines.join(""));
+    const initialTop = await measureLineTop(editor, "line 205 ", true);
+    const index = remote.getText().indexOf("line 193 ");
+
+    for (let editCount = 0; editCount < 12; editCount++) {
+      await remote.submit(new Delta().retain(index).insert("new\n".repeat(3)));
+      await editor.waitForText(remote.getText());
+      expect(Math.abs((await measureLineTop(editor, "line 205 ", false)) - initialTop)).toBeLessThan(10);
+    }
+  });
+
+/** Returns the top of the line that starts with `prefix` after several frames, in the first of which it `scrolls` to it. */
+function measureLineTop({ textbox }: EditorWindow, prefix: string, scrolls: boolean): Promise<number> {
+  return textbox.evaluate(
+    async ({ children }, { prefix, scrolls }) => {
+      const line = [...children].find(({ textContent }) => textContent.startsWith(prefix))!;
+      for (let frameCount = 0; frameCount < (scrolls ? 12 : 6); frameCount++) {
+        if (scrolls && frameCount < 6) line.scrollIntoView({ block: "center" });
+        await new Promise(requestAnimationFrame);
+      }
+      return line.getBoundingClientRect().top;
+    },
+    { prefix, scrolls },
+  );
+}

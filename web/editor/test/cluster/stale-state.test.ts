@@ -61,6 +61,8 @@ test("an outline entry leads to its own clause while others add clauses above", 
   await outline.getByRole("button", { name: "Term" }).hover();
   await editor.page.mouse.down();
   await addClause();
+  // The outline's update is due within 500 ms, so its timer fires before this one.
+  await editor.page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 1000)));
   await editor.page.mouse.up();
   await editor.type("The ");
   await outline.getByRole("button", { name: "Fees" }).focus();

@@ -146,15 +146,22 @@ describe("rendering", () => {
 
   test("a window that joins during a stream of edits misses none", async ({ scenario }) => {
     const { remote } = await scenario.start("\n");
-    let editCount = 0;
+    // The timer outpaces the commits, and the SDK refuses a further edit while 1,000 wait.
+    const maxPendingCount = 1000;
+    const submissions: Promise<number>[] = [];
+    let pendingCount = 0;
+    let expectedText = "\n";
     const timer = setInterval(() => {
-      for (let index = 0; index < 3; index++) {
-        void remote.submit(new Delta().insert(String(editCount++ % 10)), { startsEntry: true });
+      for (let index = 0; index < 3 && pendingCount < maxPendingCount; index++) {
+        const digit = String(submissions.length % 10);
+        expectedText = digit + expectedText;
+        pendingCount++;
+        submissions.push(remote.submit(new Delta().insert(digit), { startsEntry: true }).finally(() => pendingCount--));
       }
     }, 2);
     const lateEditor = await scenario.openWindow({ user: "carol" }).finally(() => clearInterval(timer));
-    await remote.waitUntilSaved();
+    await Promise.all(submissions);
 
-    await scenario.expectConvergence(lateEditor, remote.getText());
+    await scenario.expectConvergence(lateEditor, expectedText);
   });
 });

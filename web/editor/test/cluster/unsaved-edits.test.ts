@@ -3,6 +3,7 @@ import type { BrowserContext } from "playwright-core";
 import { expect } from "vitest";
 import { POLL_OPTIONS, type EditorWindow } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
+import { disableGatewayCheckTimeout } from "../support/gateway-check.js";
 import { test, type Scenario } from "../support/scenario.js";
 
 const UNSAVED_STATUS = "Offline, changes not yet saved";
@@ -18,12 +19,7 @@ async function typeOfflineAndClose(editor: EditorWindow, network: FaultyNetwork,
 /** Returns a profile whose pages wait for the first gateway, instead of treating it as down after 2 s. */
 async function createProfileWithoutCheckTimeout(scenario: Scenario, network: FaultyNetwork): Promise<BrowserContext> {
   const profile = await scenario.createProfile({ network });
-  await profile.addInitScript(() => {
-    window.fetch = new Proxy(fetch, {
-      apply: (fetchResource, _, [url, options]: [string | URL, RequestInit?]) =>
-        fetchResource(url, String(url).endsWith("/editor.json") ? { ...options, signal: null } : options),
-    });
-  });
+  await disableGatewayCheckTimeout(profile);
   return profile;
 }
 
@@ -108,4 +104,32 @@ test("blocked storage is announced, does not keep the page from saying Saved, an
   await typeOfflineAndClose(editor, network, "B");
   network.restore();
   await scenario.expectConvergence(await scenario.openWindow({ profile }), "AB\n");
+});
+
+test("a tab holds the lock of its record before its first key, so that no other tab can claim that", async ({
+  scenario,
+}) => {
+  const { editor } = await scenario.start("Pay\n");
+
+  const listHeldLocks = () =>
+    editor.page.evaluate(async () => (await navigator.locks.query()).held?.map(({ name }) => name));
+
+  await expect.poll(listHeldLocks, POLL_OPTIONS).toContainEqual(expect.stringContaining(scenario.documentId));
+});
+
+test("a viewer's link displays the user's stored text, and a later editor's link saves it", async ({ scenario }) => {
+  const network = new FaultyNetwork();
+  const { editor } = await scenario.start("\n", { network });
+  const profile = editor.page.context();
+  await typeOfflineAndClose(editor, network, "Pay 500");
+  network.restore();
+
+  const viewer = await scenario.openWindow({
+    profile,
+    token: await scenario.cluster.createToken("alice", { role: "viewer" }),
+  });
+
+  expect(await viewer.page.getByLabel("Unsaved text").inputValue()).toBe("Pay 500");
+  expect(await viewer.page.getByRole("alert").textContent()).toContain("may not have been saved");
+  await scenario.expectConvergence(await scenario.openWindow({ profile }), "Pay 500\n");
 });
