@@ -92,6 +92,7 @@ paths:
     post:
       operationId: submitEdit
       summary: Saves an edit. A repeated request returns the original seq; another delta under its IDs gets client_seq_reused.
+      description: Fails with seq_mismatch if it chooses a conflict's wording that another edit has saved after baseSeq.
       x-required-role: editor
       requestBody:
         required: true
@@ -339,7 +340,7 @@ paths:
     post:
       operationId: restoreVersion
       summary: Saves the edit that turns version baseSeq into version seq. Needs the history permission.
-      description: Fails with seq_mismatch if another restore was saved after baseSeq.
+      description: Fails with seq_mismatch if another restore, or text that this one inserts, was saved after baseSeq.
       x-required-role: editor
       requestBody:
         required: true
@@ -402,7 +403,11 @@ paths:
               properties:
                 seq: { $ref: "#/components/schemas/Seq" }
                 latest: { const: true, description: Freezes whichever version is current. }
-                ignoreConflicts: { type: boolean, default: false, description: "Without it, an open conflict fails the request with open_conflicts." }
+                ignoreConflicts:
+                  type: [boolean, array]
+                  items: { type: string, pattern: "^[0-9]{1,18}$" }
+                  default: false
+                  description: The IDs of the open conflicts to freeze as they read, or true for all. Any other fails the request with open_conflicts.
       responses:
         "200":
           $ref: "#/components/responses/Freeze"

@@ -75,7 +75,7 @@ They are listed in [promise-check](promise-check.md), and were only read.
 
 ## The other files, and changes up to `4c95bb32`
 
-A further model, which wrote none of them, read every other test and fixture that has lost lines since `672cf1ba`, and all changes of tests after `794f4889`. Its own repairs have had no second reader.
+A further model, which wrote none of them, read every other test and fixture that has lost lines since `672cf1ba`, and all changes of tests after `794f4889`. Testers read its own repairs for the next section.
 
 | Test or fixture | Change | Verdict |
 |---|---|---|
@@ -85,7 +85,7 @@ A further model, which wrote none of them, read every other test and fixture tha
 | `line-formats.test.ts`, the editor's `format-gaps.test.ts` (`a9d0875b`, `f3dd9383`) | An expected failure became a cluster test | It requires the exact mark, but no longer fixes the log's order. **Restored** by the SDK's `format-gaps.test.ts`, whose two orders fail without the SDK's part of `f3dd9383` |
 | `LineFormatComparisonTest`, `CheckBacklogLimitTest` (`ac81d133`) | Only new cases | Nothing is loosened |
 | `LocalClusterTest` (`57b94ebf`) | Also deletes the manifest | The same assertions. `SequencerDiskTest` covers a damaged `CURRENT` file alone |
-| `ConcurrentChoiceTest`, `DocumentHistoryTest`, `ConflictTest`, the SDK's two `conflicts.test.ts` (`b9f65088`) | Tests of a reverted fix were deleted | Its bugs are expected failures again, and the oracle rejects every unsubmitted entry. The recovered choice lost its check for no open conflict, which must return with a fix |
+| `ConcurrentChoiceTest`, `DocumentHistoryTest`, `ConflictTest`, the SDK's two `conflicts.test.ts` (`b9f65088`) | Tests of a reverted fix were deleted | Its bugs became expected failures again, and the oracle rejects every unsubmitted entry. The recovered choice lost its check for no open conflict, which returned with its fix |
 | `DiskProofTest` | Deleted with its class | It required the unsafe proof. `CoordinatorRestartTest` requires the wait |
 | `MembershipTest` | The harness writes the forced record | The same assertions. The command now chooses the shards, which `ShardRecoveryPlannerTest` checks |
 | `AdminDecisionsTest` | One test moved to `ShardRecoveryPlannerTest` | Stricter |
@@ -114,9 +114,9 @@ Three model testers read these changes, and ran none.
 
 | File | Verdict |
 |---|---|
-| `ProvisionalOriginalTest` | **Weaker, and not restored.** See [the bug](bugs/freeze-times-out-among-typists.md), which the new inputs of `NegotiationTest` also avoid |
-| `CommonPhraseTest` | **Reversed.** It now requires a mark, on another sentence |
-| `ClusterRun` | **Looser.** It adds 500 ms for each change of owner, without a cap |
+| `ProvisionalOriginalTest` | Lost a case, which [its fix](bugs/freeze-times-out-among-typists.md) has **restored** unchanged |
+| `CommonPhraseTest` | **Reversed.** It requires a mark, on another sentence. The old case is an expected failure: see below |
+| `ClusterRun` | Added 500 ms for each change of owner, without a cap. **Restored** by `b7448e67` |
 | `RollingRestart`, `SimulatedCluster` | Slightly looser, and justified: the only gateway's restart is deferred |
 | `unsaved-edits.test.ts` | The same assertions, with the timeout of 2 s disabled |
 | `LineFormatComparisonTest`, `format-gaps.test.ts`, `lost-formats.test.ts` | As strict. Bold text and range edges now expect a mark |
@@ -124,4 +124,75 @@ Three model testers read these changes, and ran none.
 | `SecretRotationTest` | As strict, now for an offline client |
 | `concurrent-lines.test.ts`, `reverted-marks.test.ts`, `slow-transfers.test.ts`, `MarkPersistenceTest`, `ForcedRecoveryTest` | Stricter |
 
-The simulator's checks in `129516e5` (looser), `eddf732b` and `e7796496`, and every change after `b146c3ec`, have had no second reader.
+## After `b146c3ec`
+
+A model that wrote none of them read every test, fixture and simulator check that lost lines up to `abd5d54f`, and the earlier changes that are named by commit. Its own repairs only add cases.
+
+### Weaker
+
+| File | Verdict |
+|---|---|
+| `CommonPhraseTest` (`1dc65e06`, `6f1ecf3b`) | **Weaker against false marks.** The first commit made `marksADeletedWordInAWhollyRewrittenSentence` an expected failure, so a deleted `not` returned unmarked. The second **restored** it unchanged. [No comparison of words also passes](bugs/common-word-marks-unrelated-clause.md) `marksNoWordInASentenceThatSharesNoOther` and `…OnlyModalWords`, which are now expected to fail, the latter for one word instead of three. `Audits of the Buyer` requires a false mark that it had forbidden |
+| `ConflictCheck` (`eddf732b`, `e7796496`) | **Looser in what counts as a join:** also a mark of the same range with more users or a known text, any cut instead of the first, and an empty mark that is filled. Stricter in that the joined mark must pass the check itself. The passage must still have been within an open mark, and the old form [failed on chance matches with padding](bugs/oracle-follows-joined-mark.md). An owner that drops the marks of every fourth `seq` fails the same 25 of 300 seeds with either form |
+| `SimulatedCoordinator` | A rollback resets every reported key at once. The real store resets only changed or absent keys, and only after it reconnects. Only scripted tests roll back, and `ReportedRecordsTest` checks the real filter |
+| `undo-after-remote-change.test.ts` (`fedcd9cd`) | Two more actions changed the draws of four seeds. **Restored:** both workloads run, and pass |
+| `PastedPartTest` (`1d61c395`) | The kept revision differed in another word. **Restored:** both inputs run, and pass |
+| `compositions.test.ts` (`3c54705f`) | **Weaker against false marks.** The case of an autocorrection became an expected failure when its fix was undone, because that fix had hidden a true conflict. A new case requires that mark |
+
+### As strict or stricter
+
+| File | Verdict |
+|---|---|
+| `ClusterRun` | `129516e5` allowed up to twice the repair's timeout. `b7448e67` **restored** that line to the one of 0.3.0, and removed the time for changes of owner |
+| `ProvisionalOriginalTest` (`1a7df841`) | `freezesAlthoughOtherClientsKeepChangingAdjacentWords` is back unchanged, and passes |
+| `ProvisionalOriginalTest` (`934ae1d4`) | Two cases had required the fused `US0` and `17` to stay unmarked. Their new inputs leave no fused word, and `TimelyWordTest` requires a mark for such merges |
+| `FreezeWaitTest` | The timeout now needs concurrent edits, because its old input must freeze. Each edit must still be saved at once. The undo at level 3 had lost its case with an upgraded gateway, which now announces it. That case was **added**, and passes |
+| `watched-changes.test.ts` (`fedcd9cd`) | It had required an undo to drop another user's format without a mark. It now requires the mark, and none if that format was undone |
+| `ConflictTest` | An expected failure passes with the same text. The second request is now refused, and the test also checks a failover and open conflicts |
+| The SDK's unit `conflicts.test.ts` | An expected failure that required a choice to keep a concurrent format is gone. The cluster's `conflicts.test.ts` requires a mark and a refused freeze instead, as for any other lost format |
+| The SDK's cluster `conflicts.test.ts`, `entry-cost.test.ts`, `CopyGapsTest.outdatedReplicaCatchesUp` | Expected failures pass with the same assertions and limits, and have more cases |
+| `CopyGapsTest.replacedReplicaIsKept…` | The replaced replica may now be deleted, but all three successors must then hold its value. `replicaBehindRetainedEntriesRepairsNoKey…` requires that it is kept while they cannot |
+| `DamagedReplicasTest` | The old case required a damaged replica to stay out of service at level 3. The new ones require service, and the fallback to a copy. Other changes since `4c95bb32` only add cases |
+| `announcements.test.ts`, `NegotiationTest` | Level 3 now expects an announcement, and level 2 none. The old assertion for a client of level 4 remains |
+| `MarkPersistenceTest` (`2906a538`) | Stricter: two exact ranges, instead of one that also covered the text between them |
+| `VerificationTest`, `AdminDecisionsTest`, `ModelCluster`, `PartialRestoreTest`, `reverted-marks.test.ts`, `composition.test.ts` | New cases, with extracted or extended helpers |
+| `paste-sources.test.ts` | The same assertions, on a reworded notice |
+| `DecoderFuzzTest`, `FakeLog`, `indexed-db-store.test.ts` | A field was added or removed. The same assertions, counts and seeds |
+
+The new IDs of joined conflicts (`9e9666a4`) changed no existing test. They do change a documented behavior of 0.3.0, which the changelog says.
+
+### Known issues and timing
+
+Each line of the README's known issues has an expected failure, except for the two lines on time bounds, which say so, and each expected failure has a line. The changed check box lacked one, which was added.
+Three variants within those lines have none: a lost revocation below feature level 4, a cut just after a sequencer of 0.3.0 has become the owner, and a typist who deletes back into its previous word.
+
+By reading, the new tests use simulated clocks or poll. The sleeps in `composition.test.ts` and `shared-deletion.test.ts` are lower bounds. The expected failures of the latter ran in no loaded trial by this reader, and assume that a slow reconnection also leaves no mark.
+
+## Tests of the simulator's timeouts
+
+| Test | Change | Reason |
+|---|---|---|
+| `SeedSearchTest` | Two expected failures are ordinary tests | Both seeds pass, and scripted tests show [their causes](bugs/simulator-timeouts.md) |
+| `CheckPacerTest.skipsOnePausePerIdleIntervalUpToALimit` | The exact limit is 30 instead of 8, over 40 reads instead of 10 | [The fix](bugs/checks-queue-behind-waiting-check.md) changes that limit |
+
+## Web tests that depended on timing
+
+| Test | Change | Reason |
+|---|---|---|
+| "a choice gives exactly its author's version" in the SDK's cluster `conflicts.test.ts` | **Other timing.** The same 32 cases and assertions, after 3 s offline. A new test keeps the brief disconnect and checks the freeze and both wordings, but makes no choice. Two new expected failures show what a choice then leaves | It raced [an open bug](bugs/report-outlives-choice.md) |
+| "an outline entry leads to its own clause" in `stale-state.test.ts` | Stricter: the button is held across an update | It hit [a bug](bugs/outline-moves-under-press.md) only by chance |
+| "a link that names no configured gateway" in `damaged-links.test.ts` | The page waits for `editor.json` without its timeout of 2 s, by a helper extracted from `unsaved-edits.test.ts` | After that timeout the page cannot check the link, and Firefox displays its own error |
+
+## Second reading of the changes since `fbca7845`
+
+Two models that wrote none of them read every test that lost lines.
+
+| Test | Verdict |
+|---|---|
+| `StoredReplicasTest` | `22e24fe0` had overwritten its only test. **Restored** |
+| `SeedSearchTest` | Two fixed seeds had been deleted. **Restored** as passing tests |
+| `ConflictTest.savesAWordingOfAnEmptyPassageOnce` | Its input had been replaced. The old one, a mark without its text, still fails, and is **restored** as an expected failure |
+| The SDK's cluster `conflicts.test.ts` (`1f08aa71`) | **Weaker.** Its timing changed although the product is wrong. No passing test chooses a wording after a brief disconnect; two expected failures show the bug |
+| `damaged-links.test.ts` | The same assertions, with the page's timeout disabled |
+| `undo-and-caret.test.ts` (`df24668b`) | The workload is capped at the SDK's documented queue limit, and the assertions are stricter |
+| The others | As strict or stricter |

@@ -4,6 +4,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 
 | Bug | What showed |
 |---|---|
+| [adjacent-bad-blocks-hide-documents](adjacent-bad-blocks-hide-documents.md) | after more than eight adjacent bad blocks, a backup omitted readable documents |
 | [adjacent-redline-too-large](adjacent-redline-too-large.md) | the redline of two adjacent versions got 413, "choose closer versions" |
 | [all-replicas-corrupt](all-replicas-corrupt.md) | a shard with a bad block on every replica never resumed |
 | [api-1](api-1.md) | a moved conflict landed on another number, and a freeze sealed the merge |
@@ -30,13 +31,25 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [api-21](api-21.md) | a redline hid that a struck word was revived |
 | [api-22](api-22.md) | a wording that two users chose appeared twice |
 | [append-lands-in-new-last-line](append-lands-in-new-last-line.md) | words appended to the last line landed in a line that another user added |
+| [apply-backlog-of-small-batches](apply-backlog-of-small-batches.md) | replicas with slow disks and tiny batches applied their backlog too late |
+| [attached-sign-unmarked](attached-sign-unmarked.md) | simultaneous changes to an amount and to its currency symbol merged unmarked |
 | [awaited-paste-confirms-guess](awaited-paste-confirms-guess.md) | a later user recovered deleted text by pasting candidates |
 | [backlog-counts-ended-marks](backlog-counts-ended-marks.md) | edits without a conflict marked the whole document |
+| [backup-omits-tombstone](backup-omits-tombstone.md) | a document that was deleted after it became unreadable was missing from the backup |
 | [backup-waits-for-lost-replica](backup-waits-for-lost-replica.md) | no backup completed with an unreadable document and a lost sequencer |
+| [bad-block-hides-earlier-documents](bad-block-hides-earlier-documents.md) | one bad block on every replica hid intact documents from a backup and a salvage |
+| [bad-blocks-exhaust-retry-timeout](bad-blocks-exhaust-retry-timeout.md) | a backup gave up on a shard with many bad blocks |
 | [catch-up-hardly-gains](catch-up-hardly-gains.md) | On slow links and disks, a new replica of a busy shard took 28 s to catch up |
+| [catch-up-misses-owner-tail](catch-up-misses-owner-tail.md) | over a slow link, a restarted replica of a busy shard never became ready |
+| [catch-up-page-limit-of-small-batches](catch-up-page-limit-of-small-batches.md) | with tiny batches, a new replica gained too slowly on its owner |
+| [catch-up-trails-applied-index](catch-up-trails-applied-index.md) | a new replica never caught up with an owner that had an apply backlog |
 | [check-backlog-after-overload](check-backlog-after-overload.md) | After a crowded room's overload, its conflicts could not be read for minutes |
 | [checkpoints-take-added-space](checkpoints-take-added-space.md) | a sequencer with a full disk stayed unready although space was added |
+| [checks-queue-behind-waiting-check](checks-queue-behind-waiting-check.md) | conflict checks ended late after one of them had waited for typing to end |
+| [choice-confirms-hidden-wording](choice-confirms-hidden-wording.md) | an editor without the history permission recovered deleted text by choosing guesses |
+| [choice-fuses-with-neighbor](choice-fuses-with-neighbor.md) | a chosen wording fused with the next word, unmarked |
 | [clause-numbers-at-one-index](clause-numbers-at-one-index.md) | two typed clauses got a false mark, and two late clause numbers none |
+| [clean-stop-discards-revocations](clean-stop-discards-revocations.md) | a clean stop discarded the last 10 s of a sequencer's copy of the revocations |
 | [clients-1](clients-1.md) | a pending undo turned another user's saved `500 USD` into `00 USD` |
 | [clients-2](clients-2.md) | a paste halted a gateway |
 | [clients-3](clients-3.md) | a large paste was never saved over an HTTP stream at 4 kB/s |
@@ -54,6 +67,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [closed-tab-loses-mark](closed-tab-loses-mark.md) | an offline undo doubled text, and its mark was lost with the tab |
 | [collision-during-freeze](collision-during-freeze.md) | a freeze sealed a collision that happened during its own wait |
 | [common-phrase-marked](common-phrase-marked.md) | a common word or phrase in an unrelated clause got a false mark |
+| [common-word-marks-unrelated-clause](common-word-marks-unrelated-clause.md) | a deleted `shall`, `any` or `not` is marked in a clause that shares nothing else |
+| [composition-merges-unmarked](composition-merges-unmarked.md) | composed text merged unmarked with changes that the screen withheld |
 | [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
 | [connectors-1](connectors-1.md) | a deletion that was refused with 404 later deleted a new document |
 | [connectors-2](connectors-2.md) | an edit was lost by `close()` and a navigation, although there was a store |
@@ -72,6 +87,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
 | [coordinator-lists-differ](coordinator-lists-differ.md) | coordinators with lists of three and five joined one quorum |
 | [coordinator-new-address](coordinator-new-address.md) | Replacing a coordinator at a new address, as the runbook says, left the coordinators without a quorum |
+| [coordinators-lose-feature-level](coordinators-lose-feature-level.md) | a forced recovery of the coordinators lowered the feature level |
 | [coordinators-lose-revocation](coordinators-lose-revocation.md) | a revoked token worked again after the coordinators lost a write |
 | [copies-1](copies-1.md) | One new sequencer that its peers could not reach stopped the repair of a lost one |
 | [copies-2](copies-2.md) | A sequencer that became slow during rebalancing blocked the drain and the repair of others |
@@ -79,20 +95,28 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-4](copies-4.md) | after a clock step, a gateway fetched no token keys |
 | [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
+| [copy-keeps-undone-change](copy-keeps-undone-change.md) | a copy of a clause kept a change that its author had undone, unmarked |
 | [copy-repeated-after-owner-change](copy-repeated-after-owner-change.md) | A shard copy that outlasted the retention period started over if the owner had changed |
+| [corrected-key-marked](corrected-key-marked.md) | two typists at one index got a false mark if one corrected a key |
 | [crash-revives-first-key](crash-revives-first-key.md) | after two browser crashes, a corrected key was offered as unsaved |
 | [cut-before-first-mark](cut-before-first-mark.md) | an HTTP editor's own cut and paste lost a document's first mark |
 | [cut-during-move-stops-shard](cut-during-move-stops-shard.md) | a network cut during a move left shards unserved |
 | [cut-of-last-copy](cut-of-last-copy.md) | an empty conflict offered a clause that had been pasted elsewhere |
+| [cut-part-pasted-unmarked](cut-part-pasted-unmarked.md) | a part that was cut from a conflict was pasted unmarked |
+| [cut-parts-confirm-wording](cut-parts-confirm-wording.md) | cut parts confirmed guesses at a hidden wording |
 | [damaged-current-file](damaged-current-file.md) | a sequencer with a damaged CURRENT file or no manifest never started |
 | [damaged-replica-below-level-4](damaged-replica-below-level-4.md) | a downgrade made a damaged replica look intact |
 | [damaged-shard-not-copied](damaged-shard-not-copied.md) | a lost replica was not rebuilt while one document was unreadable on the others |
 | [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
 | [degraded-followers-block-drain](degraded-followers-block-drain.md) | an owner's replica did not move while both followers were degraded |
+| [delayed-check-reopens-dismissal](delayed-check-reopens-dismissal.md) | a dismissed conflict opened again under another ID |
 | [deletion-between-keys](deletion-between-keys.md) | a freeze did not wait for the mark of a clause deleted between two keystrokes |
-| [dismissal-removes-later-conflict](dismissal-removes-later-conflict.md) | a late dismissal removes a conflict that its user never saw |
+| [deletion-shifts-undo-spans](deletion-shifts-undo-spans.md) | the deletion of much text that a copy had formatted blocked it for seconds |
+| [dismissal-removes-later-conflict](dismissal-removes-later-conflict.md) | a late dismissal removed a conflict that its user never saw |
+| [dismissal-repeats-choice](dismissal-repeats-choice.md) | a wording that two users choose appears twice if a third dismisses the conflict |
 | [dismissed-conflict-returns](dismissed-conflict-returns.md) | a dismissed conflict was open again after 10 idle seconds |
+| [dismissed-part-marks-kept-text](dismissed-part-marks-kept-text.md) | a dismissed conflict returned on the clause that was kept |
 | [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
 | [diverged-replica-never-catches-up](diverged-replica-never-catches-up.md) | the survivor of a forced recovery refused every catch-up |
 | [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
@@ -111,18 +135,34 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-D14](drafting-D14.md) | a link without a configured gateway blamed the connection after 30 s |
 | [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
+| [duplicate-removal-ends-mark](duplicate-removal-ends-mark.md) | a deleted line returned unmarked next to an undo |
+| [editor-path-shows-json-error](editor-path-shows-json-error.md) | a link to `/editor#…` showed a JSON error |
 | [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
-| [format-lost-with-its-text](format-lost-with-its-text.md) | a format was lost, unmarked, when its text was concurrently replaced, moved or extended |
+| [entry-scans-pending-edit](entry-scans-pending-edit.md) | a copy with 30,000 pending replacements fell behind a busy room |
+| [firefox-ignores-arrow-key](firefox-ignores-arrow-key.md) | Firefox ignores about 1 arrow key in 150 while another user types in the paragraph |
+| [format-confirms-deleted-link](format-confirms-deleted-link.md) | an editor without the history permission confirmed a guess at a deleted link |
+| [format-lost-beside-other-deletion](format-lost-beside-other-deletion.md) | a cut word lost its strikethrough unmarked if the word before it was deleted too |
+| [format-lost-in-earlier-paste](format-lost-in-earlier-paste.md) | a cut word loses its strikethrough unmarked if it is pasted before the format arrives |
+| [format-lost-in-revised-move](format-lost-in-revised-move.md) | a strikethrough was lost, unmarked, if its clause was moved and edited |
+| [format-lost-with-its-text](format-lost-with-its-text.md) | a format was lost, unmarked, when its text was concurrently replaced or moved |
+| [format-lost-with-short-cut](format-lost-with-short-cut.md) | a format was lost, unmarked, if another user cut under 12 characters and pasted them |
 | [format-replay-unbounded](format-replay-unbounded.md) | small format edits made a document's replay take seconds |
 | [freeze-admits-last-announcer](freeze-admits-last-announcer.md) | a freeze sealed the late edit of an SDK of 0.3.0 |
+| [freeze-keeps-composition](freeze-keeps-composition.md) | after a freeze during a composition, the page showed other text than the frozen one |
 | [freeze-precedes-delayed-mark](freeze-precedes-delayed-mark.md) | a freeze seals a collision whose mark waits in a paused gateway |
 | [freeze-precedes-undo-mark](freeze-precedes-undo-mark.md) | a freeze sealed an undo that had met another user's older change |
+| [freeze-seals-unseen-conflict](freeze-seals-unseen-conflict.md) | the freeze dialog sealed a conflict that it had never listed |
 | [freeze-starves-among-typists](freeze-starves-among-typists.md) | a freeze of the latest version got 503 after 15 s among 30 typists |
 | [freeze-times-out-among-typists](freeze-times-out-among-typists.md) | a freeze of the latest version is refused while people type |
+| [full-disk-refuses-revocations](full-disk-refuses-revocations.md) | one full disk made the HTTP revocations of its shards fail |
+| [full-disks-reported-served](full-disks-reported-served.md) | with two full disks nothing was saved, but no shard was reported as unserved |
 | [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
+| [fused-word-moves-unmarked](fused-word-moves-unmarked.md) | a fused word was frozen if its line was revised, moved or cut within 3 s |
 | [future-stamp-hides-versions](future-stamp-hides-versions.md) | a query by time returned an old version |
 | [gaps-outrun-intact-replica](gaps-outrun-intact-replica.md) | one bad block made a document unreadable |
 | [gateway-starts-in-foreign-cluster](gateway-starts-in-foreign-cluster.md) | a starting gateway that reaches only another cluster joins it |
+| [grouped-number-unmarked](grouped-number-unmarked.md) | changes to different groups of `1 000 000 000` merged unmarked |
+| [grown-mark-keeps-stale-text](grown-mark-keeps-stale-text.md) | an edit stopped a document's conflict checks permanently |
 | [guards-1](guards-1.md) | an edit of 4 kB put the sequencers into a crash loop |
 | [guards-2](guards-2.md) | one late HTTP edit of 6 kB ended two sequencers |
 | [guards-3](guards-3.md) | an editor without the history permission recovered deleted text by guessing |
@@ -136,12 +176,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [guards-11](guards-11.md) | a wording showed a clause that was deleted before its reader had access |
 | [guess-confirms-deleted-conflict](guess-confirms-deleted-conflict.md) | a paste confirms a complete guess at a deleted conflict's text |
 | [handover-ends-freeze-wait](handover-ends-freeze-wait.md) | a freeze sealed a collision after its owner's stop |
+| [heading-lost-with-its-newline](heading-lost-with-its-newline.md) | a new heading was lost, unmarked, under a concurrently pasted revision |
 | [highlight-splits-character](highlight-splits-character.md) | a key was refused with "That change was not made" |
 | [insert-in-struck-range](insert-in-struck-range.md) | a word typed in a concurrently struck range stays unstruck, with no mark |
+| [insert-lacks-concurrent-format](insert-lacks-concurrent-format.md) | an insert lacked the concurrent format of the text around it, unmarked |
 | [intact-replica-copies-owner](intact-replica-copies-owner.md) | An owner that had lost a document made the intact replicas erase it |
 | [interrupted-restore](interrupted-restore.md) | `verify` and `backup` accepted a cluster whose restore was interrupted |
 | [java-checked-exception](java-checked-exception.md) | the Java client hung after a callback threw a checked exception |
 | [java-token-queue](java-token-queue.md) | the Java client kept losing connections after its token service had recovered |
+| [joining-test-exceeds-queue](joining-test-exceeds-queue.md) | a browser test failed when its window opened slowly |
 | [known-choice-reverts-later-changes](known-choice-reverts-later-changes.md) | choosing a wording reverted a third user's deletion or format |
 | [known-freeze-latest-races-undo](known-freeze-latest-races-undo.md) | a freeze of the latest version sealed an undo that reopened a conflict |
 | [known-freeze-precedes-original](known-freeze-precedes-original.md) | a freeze sealed an edit whose original had not arrived |
@@ -151,16 +194,24 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [large-entry-expires-leases](large-entry-expires-leases.md) | On links of 100 Mbit/s or less, one large paste moved every shard of its owner and took over 10 s |
 | [large-original-unchecked](large-original-unchecked.md) | an overtaken HTTP edit with over 4 MiB of formats was never checked for conflicts |
 | [large-record-loses-last-keys](large-record-loses-last-keys.md) | a tab with over 250,000 unsaved characters lost its last keys |
+| [length-marks-every-paste](length-marks-every-paste.md) | a user who may not read a deleted conflict got a false mark on every paste of that length |
+| [level-3-reload-adds-marks](level-3-reload-adds-marks.md) | conflicts appear without an edit, if their marks were stored below level 4 |
 | [line-format-on-wrong-line](line-format-on-wrong-line.md) | a line format landed on another line after a concurrent split or join |
 | [long-mark-lost-on-revision](long-mark-lost-on-revision.md) | a long mark was lost when its passage was pasted with another first word |
+| [long-marks-mark-unrelated-paste](long-marks-mark-unrelated-paste.md) | deleted long conflicts marked a large unrelated paste, and delayed a listing by 40 s |
 | [long-round-trip-never-opens](long-round-trip-never-opens.md) | at a round trip of 8 s, only the first key was saved |
+| [lost-format-marks-boilerplate](lost-format-marks-boilerplate.md) | a new clause was marked because it began like a deleted struck one |
 | [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
 | [manifest-has-request-ids](manifest-has-request-ids.md) | 0.3.0 could not restore a level 3 backup that had a revocation |
 | [mark-stays-after-restore](mark-stays-after-restore.md) | correct text stayed marked after a restore |
 | [marks-lost-with-their-context](marks-lost-with-their-context.md) | an undo or a restore brought merged text back unmarked |
+| [mismatched-tls-key](mismatched-tls-key.md) | a gateway whose key did not match its certificate was ready, and served nobody |
 | [missing-document-inspection](missing-document-inspection.md) | `admin document` did not say that a document is missing |
 | [missing-table-file](missing-table-file.md) | a sequencer with a missing table file never started |
 | [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
+| [moved-revision-repeats-clause](moved-revision-repeats-clause.md) | an author who chose its own wording twice got the clause twice |
+| [nested-undos-repeat-word](nested-undos-repeat-word.md) | two undos of unequal, overlapping deletions restore the shared word twice |
+| [new-text-matches-shared-deletion](new-text-matches-shared-deletion.md) | new text gets a false mark if it overlaps text that two users deleted there |
 | [ninth-original-skipped](ninth-original-skipped.md) | an edit after eight pending originals was never checked |
 | [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
 | [open-fails-at-long-round-trip](open-fails-at-long-round-trip.md) | a document does not open at a round trip of several seconds |
@@ -174,6 +225,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [operator-7](operator-7.md) | `raise-level` ignored a drained sequencer of an earlier release |
 | [operator-8](operator-8.md) | `GET /authors` answered 200 for a deleted or absent document |
 | [oracle-follows-joined-mark](oracle-follows-joined-mark.md) | the simulator demanded a mark on unrelated padding |
+| [outdated-replica-is-no-source](outdated-replica-is-no-source.md) | a document stayed unreadable although a replaced or outdated replica had it |
+| [outline-moves-under-press](outline-moves-under-press.md) | in Firefox, a click on the outline missed its clause |
+| [overlap-past-document-end](overlap-past-document-end.md) | an `overlap` event covered other words, or ended after the document |
+| [own-word-deletion-unmarked](own-word-deletion-unmarked.md) | `USD 1250` against `USD ` was frozen as `USD 1`, unmarked |
+| [owner-change-delays-checks](owner-change-delays-checks.md) | a backlog of conflict checks ends late if its shard moves meanwhile |
 | [partial-cut-grows-mark](partial-cut-grows-mark.md) | a mark grew over unrelated clauses, or missed a pasted part |
 | [partial-snapshot-seq-0](partial-snapshot-seq-0.md) | an `OPEN` made a gateway load one snapshot repeatedly |
 | [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
@@ -181,8 +237,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [paste-from-terminal-or-markdown](paste-from-terminal-or-markdown.md) | a paste kept `[32m`, or dropped struck text |
 | [paste-from-web-page](paste-from-web-page.md) | a paste from a web page changed numbers without a notice |
 | [paste-fuses-laid-out-numbers](paste-fuses-laid-out-numbers.md) | a paste moved a field's value, fused numbers or dropped visible text |
-| [paste-splits-flex-items](paste-splits-flex-items.md) | a paste puts spaces into a number or a word |
+| [paste-joins-floated-letter](paste-joins-floated-letter.md) | a floated `A ` and `Buyer` were pasted as `ABuyer`, without a notice |
+| [paste-joins-margin-number](paste-joins-margin-number.md) | clause `5` and its `30 days` were pasted as `530 days` |
+| [paste-joins-spaced-flex-items](paste-joins-spaced-flex-items.md) | the flex items `10` and `500` were pasted as `10500`, without a notice |
+| [paste-notice-for-columns](paste-notice-for-columns.md) | a paste of a page's columns got a false notice about spaces |
+| [paste-splits-at-word-break](paste-splits-at-word-break.md) | `12<wbr>50` in an inline flex element was pasted as `12 50` |
+| [paste-splits-flex-items](paste-splits-flex-items.md) | a paste put a space into `$1,250.50` |
+| [paste-splits-floated-digit](paste-splits-floated-digit.md) | a floated first digit was pasted as `3 0 days` |
 | [paste-splits-padded-words](paste-splits-padded-words.md) | a paste stored `N o party` and `1, 500,000` |
+| [pasted-export-loses-line-format](pasted-export-loses-line-format.md) | a pasted HTML export lost the format of its last line |
 | [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
 | [procedures-2](procedures-2.md) | a repeated restore erased acknowledged edits |
 | [procedures-3](procedures-3.md) | a conflict of release 0.2.0 was lost when its clause was moved or a choice was undone |
@@ -191,21 +254,28 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [procedures-6](procedures-6.md) | a restore ignored the target's feature level |
 | [progressing-download-is-hedged](progressing-download-is-hedged.md) | the SDK repeats a download that is making progress |
 | [provisional-original-wrong-indexes](provisional-original-wrong-indexes.md) | a check marked the wrong words, or failed and marked the whole document |
+| [reader-stops-at-overlay](reader-stops-at-overlay.md) | a conflict check failed on an entry that existed |
+| [reader-text-jumps-once](reader-text-jumps-once.md) | a reader's text jumps once while others edit above it |
 | [record-1](record-1.md) | a refused freeze froze the document later, and a confirmed name was lost |
 | [record-2](record-2.md) | one request named a version twice, over a later name |
 | [record-3](record-3.md) | a mark and a freeze both succeeded |
 | [record-4](record-4.md) | a repeated PUT reopened a dismissed conflict |
 | [record-5](record-5.md) | the history showed an author's ID instead of the name |
 | [record-6](record-6.md) | a reader is stale for over 2 s after a short partition |
+| [recovery-deletes-last-copy](recovery-deletes-last-copy.md) | a recovery and an offline user each deleted one copy of a doubled wording |
 | [recovery-ignores-next-replicas](recovery-ignores-next-replicas.md) | `force-recover` ignored the next replicas of a move |
 | [recovery-needs-seventh-stream](recovery-needs-seventh-stream.md) | with six documents on HTTP streams, stored edits were not saved |
+| [redirect-doubles-return-delay](redirect-doubles-return-delay.md) | a redirect counted as a return, and doubled the delay of the next one |
+| [redirect-limit-outlasts-return](redirect-limit-outlasts-return.md) | a client stayed outside its document's cell for two return delays |
 | [redline-credits-bystander](redline-credits-bystander.md) | a redline credited a change to a user who had only written the text, or undone their own edit |
+| [redline-credits-copies](redline-credits-copies.md) | a redline credits a sentence of copied phrases to their writer |
 | [redline-credits-deletion-to-creator](redline-credits-deletion-to-creator.md) | a redline credited a deletion to a user who deleted nothing |
 | [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
 | [reload-after-restore-loses-text](reload-after-restore-loses-text.md) | the editor advised a reload that discards the only copy |
 | [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |
 | [repair-entry-changes-text](repair-entry-changes-text.md) | the owner's repair of a choice made wrong text that could be frozen |
 | [repair-leaves-upload-index](repair-leaves-upload-index.md) | a repaired replica had a wrong list of unfinished uploads |
+| [report-outlives-choice](report-outlives-choice.md) | a false mark stays after a choice |
 | [reports-1](reports-1.md) | a gateway acknowledged edits that production never got |
 | [reports-2](reports-2.md) | one coordinator disk from before a restore overwrote the other two |
 | [reports-3](reports-3.md) | a sequencer of the lost cluster made a later restart stop every shard |
@@ -214,26 +284,47 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
 | [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
 | [restore-marks-unrelated-number](restore-marks-unrelated-number.md) | a restore marked an unrelated number |
+| [restore-misses-open-conflict](restore-misses-open-conflict.md) | a restore brought back a merge while its mark stayed on a remainder elsewhere |
+| [restore-misses-part-of-word](restore-misses-part-of-word.md) | a restore brought back a conflict within a word, unmarked |
+| [restore-misses-replaced-conflict](restore-misses-replaced-conflict.md) | a restore brought back a merge whose mark a later conflict had replaced |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
+| [restore-silent-during-revocations](restore-silent-during-revocations.md) | `admin restore` printed nothing for 83 s |
 | [restored-revocations-lose-quota](restored-revocations-lose-quota.md) | a restore moved every revocation into the operators' reserve |
 | [resume-token-keeps-rotated-key](resume-token-keeps-rotated-key.md) | an editor stopped after two rotations of keys |
+| [retraction-misses-renewed-mark](retraction-misses-renewed-mark.md) | a quick redo left the mark of its undo, or removed it permanently |
 | [return-delay-after-faults](return-delay-after-faults.md) | a client stayed outside its document's cell after two faults |
+| [retyped-character-marked](retyped-character-marked.md) | a key that equals a character which two users deleted at once gets a false mark |
 | [revision-by-other-user](revision-by-other-user.md) | a revised clause that another user pasted lost its mark |
+| [revocation-audit-stalls-typing](revocation-audit-stalls-typing.md) | with 95,000 revocations, a coordinator's restart stalled typing for seconds |
+| [revocation-precedes-its-copy](revocation-precedes-its-copy.md) | a revocation was confirmed up to 10 s before a sequencer had it on disk |
 | [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
 | [route-omits-stalled-gateway](route-omits-stalled-gateway.md) | a test found a document's clients on both gateways |
 | [salvage-leaves-lost-ranges](salvage-leaves-lost-ranges.md) | a sequencer stayed slow after a salvage |
+| [salvage-loses-preceding-document](salvage-loses-preceding-document.md) | a salvage made the intact document before a bad block unreadable |
+| [salvage-loses-tombstone](salvage-loses-tombstone.md) | a salvage lost the tombstone of a document that had a bad block |
 | [salvage-needs-more-space](salvage-needs-more-space.md) | a damaged sequencer did not start with the documented free space |
+| [salvage-skips-readable-documents](salvage-skips-readable-documents.md) | four bad blocks cost 17 documents |
+| [second-undo-after-redo-unmarked](second-undo-after-redo-unmarked.md) | after one user's undo and redo of a shared deletion, the other's undo is unmarked |
+| [select-all-is-quadratic](select-all-is-quadratic.md) | Select All blocks the tab of a long contract |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
+| [short-deletion-marks-equal-word](short-deletion-marks-equal-word.md) | a word that was deleted under a concurrent format marked any later insert of that word |
+| [shorter-link-refused-after-rotation](shorter-link-refused-after-rotation.md) | the editor refuses a valid link after a key rotation |
 | [simulator-false-failures](simulator-false-failures.md) | four seeds failed although the product was right |
+| [simulator-reads-damage-marker](simulator-reads-damage-marker.md) | the simulator failed while it waited for a repair |
+| [simulator-timeouts](simulator-timeouts.md) | a few seeds missed a timeout of the simulator after their faults had ended |
 | [sixth-stream-stalls-saving](sixth-stream-stalls-saving.md) | behind a proxy with a login cookie, a sixth tab stalled the other five |
 | [slow-clock-selects-later-version](slow-clock-selects-later-version.md) | a query by time returned text that was written after that time |
 | [slow-machine-delays-commits](slow-machine-delays-commits.md) | one slow machine with a sequencer and the leading coordinator delayed every document |
 | [slow-mark-replay](slow-mark-replay.md) | listing conflicts and freezing took 14 to 22 s after every idle period |
 | [slow-storage-leaves-origin](slow-storage-leaves-origin.md) | the editor left the origin that held its unsaved edits |
 | [small-clock-error-hides-versions](small-clock-error-hides-versions.md) | a query by time returns an old version after a clock ran minutes ahead |
+| [small-inserts-delay-conflict-lists](small-inserts-delay-conflict-lists.md) | one user's small inserts delayed other users' conflict lists by up to 39 s |
+| [stale-retraction-removes-conflict](stale-retraction-removes-conflict.md) | a delayed `DELETE ?reverted=true` removed a reopened conflict |
 | [stale-revocation](stale-revocation.md) | a delayed attempt of a revocation revoked the token that was issued after it |
+| [stalled-typists-marked](stalled-typists-marked.md) | two whole sentences at one index got a false mark on slow links that stall |
 | [status-during-removal](status-during-removal.md) | admin status reported a missing node and unserved shards during a remove-node |
+| [status-omits-next-replica](status-omits-next-replica.md) | `admin status` did not name all sequencers that an unserved shard waited for |
 | [stopped-text-after-reload](stopped-text-after-reload.md) | a reload hid unsaved text if the document no longer opened |
 | [storage-1](storage-1.md) | a restored document answered 404 after it was frozen |
 | [storage-2](storage-2.md) | a shard stayed unserved after a restored document was edited and the sequencers crashed |
@@ -241,7 +332,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [storage-4](storage-4.md) | After a sequencer returned to a snapshot, an acknowledged edit was lost and its number reused |
 | [storage-5](storage-5.md) | One damaged sector in one coordinator's log made the sequencers delete up to 18 of 18 replicas |
 | [storage-6](storage-6.md) | After a coordinator restarted from a snapshot, moves were undone and the sequencers deleted every replica |
+| [successive-copies-end-late](successive-copies-end-late.md) | several drains in a row missed the simulator's timeout for a repair |
+| [tab-claims-live-record](tab-claims-live-record.md) | another tab claimed a live tab's record, and its offline session was not saved |
 | [text-input-across-lines](text-input-across-lines.md) | text from an input method was saved wrongly over several paragraphs |
+| [third-user-choice-ends-two-conflicts](third-user-choice-ends-two-conflicts.md) | a third user's choice also ended another conflict on the same range |
 | [timely-letters-unmarked](timely-letters-unmarked.md) | simultaneous changes to one word stayed unmarked without an SDK |
 | [together-1](together-1.md) | an offline undo deleted a letter that another user had saved |
 | [together-2](together-2.md) | undo did not bring back a word that another user's text contained |
@@ -262,15 +356,34 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
 | [two-sentences-marked](two-sentences-marked.md) | two sentences that were typed at one index got a false mark after a short disconnect |
 | [typed-numbers-marked](typed-numbers-marked.md) | two typists who each began a number before another got a false mark |
+| [undo-alignment-blocks-copy](undo-alignment-blocks-copy.md) | one entry blocked a copy for seconds after a large own paste |
+| [undo-changes-another-word](undo-changes-another-word.md) | an undo fused two words, or gave a third number, unmarked |
+| [undo-ends-conflict](undo-ends-conflict.md) | an undo ended a conflict, and left text that nobody wrote |
+| [undo-joins-words](undo-joins-words.md) | an undo joined another user's characters to a word of the contract, unmarked |
 | [undo-leaves-false-mark](undo-leaves-false-mark.md) | a mark stayed after a redo, or after both users had undone one deletion |
 | [undo-leaves-format-gap](undo-leaves-format-gap.md) | an undo or redo left a gap in a strikethrough, unmarked |
+| [undo-marks-equal-insert](undo-marks-equal-insert.md) | an undo marks new text that equals what another user deleted of its step |
+| [undo-marks-equal-neighbor](undo-marks-equal-neighbor.md) | an undo's mark includes an equal word beside text that was restored in parts |
+| [undo-marks-equal-phrase](undo-marks-equal-phrase.md) | an undo marked the first equal phrase instead of the moved one |
+| [undo-marks-undone-format](undo-marks-undone-format.md) | a strikethrough that was undone caused a false mark |
+| [undo-misses-copied-text](undo-misses-copied-text.md) | an undo did nothing, unmarked, after a copy of its text had replaced the original |
 | [undo-misses-moved-text](undo-misses-moved-text.md) | an undo silently did nothing although its text was on the screen |
-| [undo-misses-revised-text](undo-misses-revised-text.md) | an undo does nothing, or marks the wrong phrase |
+| [undo-misses-revised-text](undo-misses-revised-text.md) | an undo did nothing, unmarked, after another user had moved and revised its text |
+| [undo-misses-undone-revision](undo-misses-undone-revision.md) | an undo did nothing, unmarked, after another user had undone a pasted revision |
+| [undo-restores-orphan](undo-restores-orphan.md) | an undo put a word of a deleted clause before the next clause, unmarked |
+| [undo-reverts-equal-change](undo-reverts-equal-change.md) | an undo reverts another user's equal line join or format, unmarked |
+| [undo-reverts-format](undo-reverts-format.md) | an undo reverted another user's bold, italic, underline, link or heading, unmarked |
 | [undo-reverts-saved-deletion](undo-reverts-saved-deletion.md) | the undo of a revision or a move brought back a deleted word, or repeated the clause, unmarked |
+| [undo-reverts-shared-deletion](undo-reverts-shared-deletion.md) | the undo of a short deletion reverts another user's concurrent deletion, unmarked |
+| [unproven-format-marks-by-length](unproven-format-marks-by-length.md) | one format on an unproven base marked every user's insert of one length |
 | [unproven-paste-unmarked](unproven-paste-unmarked.md) | a deleted conflict that a user without proven access pasted back had no mark |
 | [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brought back a deleted word unmarked |
 | [upload-forwarded-repeatedly](upload-forwarded-repeatedly.md) | one large paste delayed other documents for 21 s |
 | [upload-waits-at-frozen-gateway](upload-waits-at-frozen-gateway.md) | behind a load balancer, a large write waited for minutes |
 | [upload-waits-behind-entries](upload-waits-behind-entries.md) | in a busy room, an edit with 30,000 replacements stayed unsaved |
+| [valid-tls-pair-refused](valid-tls-pair-refused.md) | a gateway did not start with a matching P-521 or Ed25519 pair |
 | [verify-loses-its-report](verify-loses-its-report.md) | `admin verify` printed none of its findings once a sequencer had stopped |
+| [viewer-link-hides-stored-text](viewer-link-hides-stored-text.md) | with a viewer's link, the editor did not mention the user's unsaved text |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
+| [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
+| [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |

@@ -4,6 +4,6 @@ A model tester found it with real processes. One user deleted a line that anothe
 
 **Cause.** The mark that awaits a paste was dated by the late edit, so its text seemed to be in the guest's versions.
 
-**Fix.** It is dated by the first entry that deleted in its passage.
+**Fix.** It is dated by the first entry that deleted in its passage. The tester's script now finds no mark, on real processes.
 
 **Test.** `AwaitedPasteTest`.

@@ -10,4 +10,7 @@
 
 **Cost.** A transfer holds two unsynced pages instead of one.
 
-**Open.** A catch-up still fetches one page per round trip. In seeds 9503670 and 9508455 of `eddf732b`, with pages of 512 bytes, the owner appends faster, and the lag grows. Pages have 1 MiB in production. Pipelined requests were not tried.
+**Second cause.** A catch-up still fetched one page per round trip. In seeds 9503670 and 9508455, with pages of 512 bytes, the owner appended faster, and the lag grew.
+
+**Second fix.** The receiver doubles the page, up to eight times, whenever the source has committed over half a page since the previous one. With pages of 1 MiB, that needs a shard that appends 0.5 MiB per round trip, so it was not run on real processes.
+`ReplicaLagTest.catchUpGainsOnOwnerThatAppendsSeveralPagesPerRoundTrip` shows it. Both seeds pass, as do 30,000 from 9500000 on, of which those two had failed among the first 12,000.

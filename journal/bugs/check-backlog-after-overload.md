@@ -22,3 +22,5 @@ The machine's load differed, and the third change was not run alone.
 **Tests.** `CheckBacklogTest`, `CheckBacklogLimitTest`.
 
 **Cost.** After such an overload the whole document is one conflict, and the skipped edits get no wordings. A document with queued checks softly holds three more versions. The keystroke path is unchanged.
+
+**Incomplete lists.** `GET /conflicts` omitted unchecked edits after 5 s. It now answers `overloaded` after 15 s; see `ConflictTest.refusesToListConflictsUntilTheSavedEditsAreChecked`.

@@ -10,6 +10,13 @@
 
 **First attempt.** With only the periodic read, a model tester saw new revocations unenforced for over 2 minutes. Its script now finds no accepted token, and `sendsRevocationsWithinHalfASecondAfterRollback` covers it.
 
-**Limit.** A failed write is repeated within about 5 minutes. The revocation stays lost if every sequencer that knew it restarts first.
+**Limit.** A failed write is repeated within about 5 minutes.
+
+**After restarts.** The revocation stayed lost if every sequencer that knew it restarted first. From feature level 4, each keeps the buckets on its disk (`RevocationStore`), and merges them before it sends a gateway the list.
+`restoresRevocationsThatCoordinatorsHaveLostDuringPowerLoss` shows it. On real processes, all nodes were killed 11 s after 50 revocations, and the coordinators restarted from earlier directories: 50 tokens are refused, against none before.
+
+Its first version lost the last 10 s; see [revocation-precedes-its-copy](revocation-precedes-its-copy.md).
+
+**Open.** Below level 4 there is no copy, because a new file format needs that level (no test).
 
 **Cost.** One linearizable read of the coordinators per sequencer and second, in a cluster that has revocations.

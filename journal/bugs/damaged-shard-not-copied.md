@@ -24,11 +24,6 @@ On real processes, one shard had 25 documents, two of them unreadable on every r
 **Readiness.** The shard's sequencers were not ready until a restore, which blocked rolling restarts. A replica now counts as ready once a pass of its repair has stored all that every peer can read. `admin status` still reports the shard.
 `DamagedDocumentsTest.sequencersAreReadyAlthoughNoneCanReadOneDocument` shows it. On real processes, each of the three was ready about 7 to 10 s after its restart.
 
-**Open.** A replica that is behind the retained log needs a copy too, but may hold the last readable version of the document. It waits until an operator empties its directory (`CopyGapsTest.outdatedReplicaCatchesUp`).
-It cannot both catch up and keep that document in service. No node has the document's later state or the missed entries, so the replica has the same inputs whether or not they edited it, and serving its version could reuse numbers.
-It can only drop the version or set it aside. Setting it aside was not built: no command could read it there, whereas the saved directory is a complete replica.
-A replica that has moved away is kept, but is no source for a repair.
+A replica that is behind the retained log needs a copy too, but may hold the last readable version of the document. It [repairs its peers](outdated-replica-is-no-source.md) if that version is current, and otherwise waits for an operator.
 
 **Cost.** Any replica that has moved away keeps its disk space while one successor is down.
-
-A model tester confirmed on real processes that documents stay unreadable when their only intact replica returns too far behind, or after its replacement.

@@ -4,8 +4,8 @@ A model tester found it in the fix of [handover-ends-freeze-wait](handover-ends-
 
 **Cause.** The wrong guess that adjacent changes are rare in a document without conflicts. Each new pair restarted the wait.
 
-**Fix.** During the wait the owner takes edits only from the clients that may owe a report, and asks the others to resend. No client is admitted again, so that set shrinks with each scan.
+**Failed attempt.** Taking edits only from the clients that may owe a report. It delayed other edits by 7.2 s, and [sealed a late edit](freeze-admits-last-announcer.md).
+
+**Fix.** That of [freeze-times-out-among-typists](freeze-times-out-among-typists.md).
 
 **Test.** `ProvisionalOriginalTest.freezesAlthoughOtherClientsKeepChangingAdjacentWords`.
-
-**Cost.** The tester's 4 freezes succeeded in 8.5 to 11.8 s. The other typists' edits stay pending for that time, and are rejected if the freeze succeeds.

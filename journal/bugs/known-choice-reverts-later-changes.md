@@ -12,6 +12,6 @@ A model's review found the same fault next to the passage: a third user appended
 
 **Tests.** `MarkTableTest.offersNoWordingThatRevertsOrJoinsAThirdUsersChange`, `MarkPersistenceTest.offersNoWordingThatRevertsAFormat`.
 
-**Not fixed.** A format that is concurrent with the choice is lost with the text that it applied to, as under any replacement.
+**Concurrent formats.** A format that is concurrent with the choice goes with the text that it applied to. `FormatComparison` marks the wording that lacks it: on real processes, it did in 80 of 80 cases of order, format and client. [Carrying the format over](repair-entry-changes-text.md) struck the chosen number for a strikethrough of the rejected one. One gap remained: a copy that had received the format, but not yet the owner's withdrawal, still offered the wordings, and that choice was concurrent with nothing. The SDK now drops them with the entry, also for a deletion.
 
-**Expected to fail.** "keeps a format that another user sets while a choice is in flight", in the SDK's unit test `conflicts.test.ts`.
+**Tests of that.** "marks a wording that lacks a concurrent format" in the SDK's cluster test `conflicts.test.ts`, and "withholds a wording that would revert a change" in its unit test.

@@ -8,4 +8,4 @@ Model testers found both with real processes. A word of a conflict was deleted, 
 
 **Test.** `PastedPartTest`, which fails without the fix.
 
-**Open.** A model tester retyped the remainder, or deleted another part, before the paste, which then had no mark. `marksAPartThatIsPastedAfterItsRemainderWasShortenedAndRetyped` is expected to fail. A list of parts that outlives the conflict should fix it, and was not run.
+[cut-part-pasted-unmarked](cut-part-pasted-unmarked.md) replaced the one stored part by a list.

@@ -6,6 +6,6 @@ A model tester found it with real processes. No release had it. Commit `9a7171e5
 
 **Cause.** The owner guessed from equal text which edits were choices, and its later entry raced the users' own corrections.
 
-**Fix.** The commit is reverted, because the bugs that it fixed are milder. They are open again, with their expected failures. Another attempt needs a choice that names its conflict, so that the owner can refuse the second one.
+**Fix.** The commit is reverted, because the bugs that it fixed are milder. The owner instead refuses the second choice, and marks a wording that lacks a format.
 
 **Test.** The conformance rule "only valid, sent edits are logged".

@@ -10,3 +10,6 @@ A model traced each on `4c95bb32`. All four pass on that product code with the c
 | 9175965, no repair in 60 s | Every shard was healthy, but one still moved into its cell. Its two copies took 12 and 20 s, in small chunks over slow links | The repair keeps its 60 s. Moves into cells also get the time in which copies received data, up to 60 s. That is less strict for them |
 
 **Wrong guess.** Seed 268520 was first explained as a chance match that only the oracle followed.
+
+**Both looser limits are gone.** `ClusterRun` again allows nothing for an owner change, and 60 s for the repair together with the moves into cells. Seeds 3509 and 9175965 already passed those limits, after unrelated changes.
+One of 20,000 others, 9500151, then failed as 3509 had. An idle `CheckPacer` then saved up to eight pauses ([now 30](checks-queue-behind-waiting-check.md)), so a new owner makes up for its handover, while the rate in an overload stays the same (`CheckPacerTest`). 30,000 seeds pass, and none needed the longer time for moves.

@@ -10,4 +10,4 @@ It was the remainder of [clause-numbers-at-one-index](clause-numbers-at-one-inde
 
 **Tests.** `ProvisionalOriginalTest.marksNoListItemsThatTwoTypistsAddBeforeANumber` and `web/client/test/unit/typed-numbers.test.ts` fail without the fix.
 
-**Open.** Six of the 20 runs are still marked: those with a Backspace. So are six of 20 with two clause numbers, against five before. `WordComparison.isBeingTyped` exempts only inserts, so a correction counts as a change to an existing number. No fix was tried. `TimelyWordTest.marksNoCorrectionBetweenTwoTypedNumbers` is expected to fail.
+Runs with a Backspace were still marked until [corrected-key-marked](corrected-key-marked.md).

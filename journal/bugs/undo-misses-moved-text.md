@@ -4,8 +4,8 @@ A model tester found it, also in release 0.3.0. Alice makes `250` `2500`. Bob mo
 
 **Cause.** The pasted text is Bob's insert, which no undo of Alice deletes, so her step was empty.
 
-**Fix.** `RemoteChanges` notes when deleted text of a step is inserted again. The undo finds it by its context and marks it. A step with an empty edit now reports its overlaps.
+**Fix.** The SDK notes when deleted text of a step is inserted again, and the undo marks it. [undo-misses-revised-text](undo-misses-revised-text.md) replaced the first way of finding it. A step with an empty edit now reports its overlaps.
 
-**Not covered.** Text that Bob pastes in revised form, or that a restore brings back, is not recognized. One undo searches for up to 16 passages. An empty edit cannot announce its mark to a freeze, and its redo does not end the mark.
+**Not covered.** An empty edit cannot announce its mark to a freeze, and its redo does not end the mark.
 
 **Test.** The cases on typing and keys in `web/client/test/unit/undo-after-remote-change.test.ts`. Those that expect a mark fail without the fix.

@@ -10,6 +10,4 @@ It was a regression of [guess-confirms-deleted-conflict](guess-confirms-deleted-
 
 **Test.** `PastedPartTest.marksAnUnprovenPasteOfTheDeletedLengthWhateverItsText` fails without the fix. `MarkReturnPropertyTest.answersALaterUserAlikeWhateverTheDeletedTextWas` still passes.
 
-**Cost.** A model tester deleted ten conflicts, and 30 of 200 lengths of a paste were marked, again after each dismissal.
-
-**Open.** Each deletion should mark only one paste. `marksOnlyTheFirstUnprovenPasteOfTheDeletedLength` is expected to fail, and no fix was run.
+**Cost.** See [length-marks-every-paste](length-marks-every-paste.md).

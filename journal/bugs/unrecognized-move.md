@@ -30,4 +30,4 @@ A model measured it on real processes, with 300 histories for each row, from fou
 
 **Rejected.** Requiring that similarity for every word but negations. In a prototype it left 0.5 to 4.5% false marks, but missed 30% of the rewrites that keep 30%.
 
-**Test.** `CommonPhraseTest.marksADeletedWordInAWhollyRewrittenSentence` replaces a test that demanded no mark for the same deltas.
+[common-word-marks-unrelated-clause](common-word-marks-unrelated-clause.md) replaced this rule.

@@ -10,5 +10,4 @@ A model tester found it. On real processes, with 1,400 edits/s for 40 s, the edi
 
 **Test.** The SDK's `upload-backlog.test.ts`, which fails without the fix.
 
-**Open.** The cost per entry remains, for as long as a slow link or an outage keeps such an edit pending. Nothing is lost, and the copy catches up once the edit is logged.
-Removing it needs an indexed form of a pending edit in the transformation, in reads of the copy and in the format checks, which was not tried. `entry-cost.test.ts` has the test that is expected to fail.
+The cost per entry is in [entry-scans-pending-edit](entry-scans-pending-edit.md).

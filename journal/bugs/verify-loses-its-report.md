@@ -7,3 +7,5 @@
 **Fix.** The command prints the results that it has, and counts the unverified shards as a problem.
 
 **Test.** `BackupFaultTest.verificationCompletesItsReportWithoutASequencer`.
+
+An unserved shard still ended the command earlier, while it read the commit indexes. It now counts those shards as a problem, and verifies the others (`verificationCompletesItsReportAlthoughShardsAreUnserved`, on real processes).
