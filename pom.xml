@@ -15,6 +15,8 @@
     <module>testkit</module>
     <module>log</module>
     <module>coordination</module>
+    <module>store</module>
+    <module>history</module>
     <module>sequencer</module>
     <module>gateway</module>
     <module>client</module>
@@ -58,6 +60,16 @@
       <dependency>
         <groupId>dev.lattice</groupId>
         <artifactId>lattice-coordination</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lattice</groupId>
+        <artifactId>lattice-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lattice</groupId>
+        <artifactId>lattice-history</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

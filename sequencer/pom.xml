@@ -12,11 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.lattice</groupId>
-      <artifactId>lattice-log</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.github.java-diff-utils</groupId>
-      <artifactId>java-diff-utils</artifactId>
+      <artifactId>lattice-history</artifactId>
     </dependency>
     <dependency>
       <groupId>org.agrona</groupId>

@@ -15,9 +15,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ArchitectureTest {
     private static final List<String> MODULES = List.of(
-            "ot", "protocol", "runtime", "log", "coordination", "sequencer", "gateway", "client", "loadgen", "cli");
-    private static final String[] STATE_MACHINE_PACKAGES =
-            toPackages(Stream.of("ot", "protocol", "log", "coordination", "sequencer", "gateway", "client"));
+            "ot",
+            "protocol",
+            "runtime",
+            "log",
+            "coordination",
+            "store",
+            "history",
+            "sequencer",
+            "gateway",
+            "client",
+            "loadgen",
+            "cli");
+    private static final String[] STATE_MACHINE_PACKAGES = toPackages(
+            Stream.of("ot", "protocol", "log", "coordination", "store", "history", "sequencer", "gateway", "client"));
     private static final String[] ADAPTER_PACKAGES = {
         "..netty..", "..rocksdb..", "..zookeeper..", "..disk..", "dev.lattice.gateway.auth.."
     };
@@ -32,7 +43,9 @@ class ArchitectureTest {
         "runtime, protocol",
         "log, protocol runtime",
         "coordination, protocol runtime",
-        "sequencer, ot protocol runtime log",
+        "store, ot protocol runtime log",
+        "history, ot protocol runtime store",
+        "sequencer, ot protocol runtime log store history",
         "gateway, ot protocol runtime",
         "client, ot protocol runtime",
         "loadgen, ot protocol runtime client"

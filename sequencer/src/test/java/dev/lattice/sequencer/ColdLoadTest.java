@@ -7,7 +7,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import org.junit.jupiter.api.Test;
 
 /** What opening and editing a document that is not in memory reads from the store. */

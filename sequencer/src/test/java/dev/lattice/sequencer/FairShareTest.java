@@ -14,7 +14,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

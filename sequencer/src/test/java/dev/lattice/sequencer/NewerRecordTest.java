@@ -13,7 +13,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.sequencer.admin.AdminRequest;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

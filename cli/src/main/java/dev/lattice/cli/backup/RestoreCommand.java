@@ -4,7 +4,7 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
-import dev.lattice.sequencer.store.DocumentValue;
+import dev.lattice.store.DocumentValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.lattice.cli.backup;
 
 import dev.lattice.protocol.cluster.ShardRecord;
-import dev.lattice.sequencer.store.DocumentValue;
+import dev.lattice.store.DocumentValue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

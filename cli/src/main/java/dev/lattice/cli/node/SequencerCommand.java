@@ -13,7 +13,7 @@ import dev.lattice.runtime.netty.NettyNetwork;
 import dev.lattice.sequencer.SequencerNode;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.DocumentApplier;
+import dev.lattice.store.DocumentApplier;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import dev.lattice.runtime.storage.BlobStore;
 import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.StorageException;
-import dev.lattice.sequencer.store.DocumentApplier;
+import dev.lattice.store.DocumentApplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -16,7 +16,7 @@ import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
 import dev.lattice.sequencer.SequencerNode;
 import dev.lattice.sequencer.SequencerSettings;
-import dev.lattice.sequencer.store.DocumentApplier;
+import dev.lattice.store.DocumentApplier;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

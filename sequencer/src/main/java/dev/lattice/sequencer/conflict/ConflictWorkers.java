@@ -4,7 +4,7 @@ import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
-import dev.lattice.sequencer.store.ConflictState;
+import dev.lattice.store.ConflictState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.sequencer.store.CutPart;
-import dev.lattice.sequencer.store.CutPassage;
+import dev.lattice.store.CutPart;
+import dev.lattice.store.CutPassage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

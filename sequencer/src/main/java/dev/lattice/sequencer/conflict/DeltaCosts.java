@@ -3,7 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.runtime.budget.CostMeter;
-import dev.lattice.sequencer.store.BufferedDocument;
+import dev.lattice.store.BufferedDocument;
 
 /** The prices of operations on deltas, for a {@link CostMeter}. */
 final class DeltaCosts {

@@ -1,11 +1,11 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.history.WordBoundaries;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.history.WordBoundaries;
 
 /** A view of a document's text that copies only what is read, and charges that to a meter. One thread at a time may use it. */
 final class DocumentText implements CharSequence {

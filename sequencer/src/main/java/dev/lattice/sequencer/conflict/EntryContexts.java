@@ -1,7 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.protocol.Entry;
-import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.store.ClientKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

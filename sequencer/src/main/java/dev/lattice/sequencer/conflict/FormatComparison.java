@@ -8,7 +8,7 @@ import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.LineFormatComparison.Range;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

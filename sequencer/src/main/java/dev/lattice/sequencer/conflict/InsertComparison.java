@@ -1,9 +1,9 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.history.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.Side.WordChange;
-import dev.lattice.sequencer.history.WordBoundaries;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,16 +1,16 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.history.WordBoundaries;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
-import dev.lattice.sequencer.history.WordBoundaries;
-import dev.lattice.sequencer.store.CutPart;
-import dev.lattice.sequencer.store.CutPassage;
-import dev.lattice.sequencer.store.MarkHistory;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.CutPart;
+import dev.lattice.store.CutPassage;
+import dev.lattice.store.MarkHistory;
+import dev.lattice.store.StoredMark;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

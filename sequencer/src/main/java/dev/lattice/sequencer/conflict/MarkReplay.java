@@ -1,8 +1,8 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.sequencer.store.ConflictReader;
-import dev.lattice.sequencer.store.CutPassage;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.ConflictReader;
+import dev.lattice.store.CutPassage;
+import dev.lattice.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

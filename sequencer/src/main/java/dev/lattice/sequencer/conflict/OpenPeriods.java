@@ -3,7 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
-import dev.lattice.sequencer.store.MarkHistory.Period;
+import dev.lattice.store.MarkHistory.Period;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;

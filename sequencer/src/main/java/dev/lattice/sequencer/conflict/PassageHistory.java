@@ -6,7 +6,7 @@ import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

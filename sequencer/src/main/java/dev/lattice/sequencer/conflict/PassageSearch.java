@@ -1,10 +1,10 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.history.WordBoundaries;
 import dev.lattice.ot.Schema;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
-import dev.lattice.sequencer.history.WordBoundaries;
-import dev.lattice.sequencer.store.CutPassage;
+import dev.lattice.store.CutPassage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;

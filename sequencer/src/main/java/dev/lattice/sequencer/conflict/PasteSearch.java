@@ -3,7 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
-import dev.lattice.sequencer.store.CutPassage;
+import dev.lattice.store.CutPassage;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.sequencer.store.DocumentReader;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.DocumentReader;
+import dev.lattice.store.StoredMark;
 import java.util.ArrayDeque;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.history.WordBoundaries;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
-import dev.lattice.sequencer.history.WordBoundaries;
-import dev.lattice.sequencer.store.CutPassage;
+import dev.lattice.store.CutPassage;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.IntConsumer;

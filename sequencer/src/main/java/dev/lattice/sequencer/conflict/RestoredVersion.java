@@ -1,6 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,10 +1,10 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.history.WordBoundaries;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.sequencer.conflict.Side.WordChange;
-import dev.lattice.sequencer.history.WordBoundaries;
-import dev.lattice.sequencer.store.CutPassage;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.CutPassage;
+import dev.lattice.store.StoredMark;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.sequencer.store.DocumentReader;
-import dev.lattice.sequencer.store.DocumentVersion;
+import dev.lattice.store.DocumentReader;
+import dev.lattice.store.DocumentVersion;
 import java.lang.ref.SoftReference;
 
 /** Reads versions of one document, each from the previous one if that is not later. */

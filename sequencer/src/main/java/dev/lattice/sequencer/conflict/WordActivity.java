@@ -1,6 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.store.ClientKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

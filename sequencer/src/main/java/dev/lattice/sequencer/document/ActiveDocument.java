@@ -5,7 +5,7 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
-import dev.lattice.sequencer.store.DocumentVersion;
+import dev.lattice.store.DocumentVersion;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
-import dev.lattice.sequencer.store.DocumentVersion;
+import dev.lattice.store.DocumentVersion;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;

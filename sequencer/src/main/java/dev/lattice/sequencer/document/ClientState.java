@@ -1,6 +1,6 @@
 package dev.lattice.sequencer.document;
 
-import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.store.ClientRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

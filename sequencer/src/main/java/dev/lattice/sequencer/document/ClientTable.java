@@ -1,7 +1,7 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.sequencer.shard.DocumentLog;
-import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.store.ClientKey;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

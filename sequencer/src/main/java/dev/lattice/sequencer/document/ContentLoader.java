@@ -5,7 +5,7 @@ import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.DocumentTasks;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;

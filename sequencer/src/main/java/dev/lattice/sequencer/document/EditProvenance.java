@@ -10,7 +10,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.sequencer.shard.DocumentLog;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 
 /** In a document that has had a conflict, logs what the marks must know about an edit beyond its entry. */
 final class EditProvenance {

@@ -8,8 +8,8 @@ import dev.lattice.ot.TransformBuffer;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.sequencer.store.ClientRecord;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.ClientRecord;
+import dev.lattice.store.DocumentReader;
 import java.util.Objects;
 import java.util.Optional;
 

@@ -7,7 +7,7 @@ import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -3,7 +3,7 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
-import dev.lattice.sequencer.store.BufferedDocument;
+import dev.lattice.store.BufferedDocument;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

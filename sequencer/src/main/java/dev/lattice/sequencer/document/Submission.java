@@ -8,8 +8,8 @@ import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.store.ClientKey;
-import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.store.ClientKey;
+import dev.lattice.store.ClientRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.sequencer.SequencerSettings;
-import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.store.ClientKey;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;

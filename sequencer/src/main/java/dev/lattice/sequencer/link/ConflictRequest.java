@@ -8,7 +8,7 @@ import dev.lattice.sequencer.conflict.MarkTable;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -17,8 +17,8 @@ import dev.lattice.sequencer.document.Edits;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.ClientRecord;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.ClientRecord;
+import dev.lattice.store.LogRecord;
 import java.util.Optional;
 import java.util.function.Consumer;
 

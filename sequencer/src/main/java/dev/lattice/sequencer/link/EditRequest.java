@@ -13,9 +13,9 @@ import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.ClientKey;
-import dev.lattice.sequencer.store.ClientRecord;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.ClientKey;
+import dev.lattice.store.ClientRecord;
+import dev.lattice.store.DocumentReader;
 
 /** An edit that is answered with its number. */
 final class EditRequest implements Submission.Listener {

@@ -13,7 +13,7 @@ import dev.lattice.sequencer.conflict.RecentCollisions;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,9 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.history.RedlineWriter;
+import dev.lattice.history.RestoringEdit;
+import dev.lattice.history.Timeline;
+import dev.lattice.history.VersionComparison;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
@@ -9,14 +13,10 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.CostMeter;
-import dev.lattice.sequencer.history.RedlineWriter;
-import dev.lattice.sequencer.history.RestoringEdit;
-import dev.lattice.sequencer.history.Timeline;
-import dev.lattice.sequencer.history.VersionComparison;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.store.DocumentReader;
 
 /**
  * Answers one query about past versions, off the event loop. Each confirms the epoch first: a deposed owner may not know

@@ -8,7 +8,7 @@ import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.ServedShards;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -6,8 +6,8 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
-import dev.lattice.sequencer.store.FreezeStamp;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.FreezeStamp;
+import dev.lattice.store.LogRecord;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -15,7 +15,7 @@ import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.store.ClientKey;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.Objects;

@@ -11,7 +11,7 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.RevocationWriter;
-import dev.lattice.sequencer.store.RevocationStore;
+import dev.lattice.store.RevocationStore;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

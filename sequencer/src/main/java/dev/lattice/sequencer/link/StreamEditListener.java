@@ -8,7 +8,7 @@ import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
-import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.store.ClientRecord;
 
 /** Answers an edit from a live link. Only the stream acknowledges, so an accepted edit or a duplicate gets no answer. */
 record StreamEditListener(

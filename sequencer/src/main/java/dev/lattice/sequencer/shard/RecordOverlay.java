@@ -1,6 +1,6 @@
 package dev.lattice.sequencer.shard;
 
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

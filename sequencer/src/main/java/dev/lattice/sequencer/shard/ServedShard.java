@@ -2,7 +2,7 @@ package dev.lattice.sequencer.shard;
 
 import dev.lattice.log.LogEntry;
 import dev.lattice.protocol.link.OwnerMessage;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package dev.lattice.sequencer.shard;
 
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.store.LogRecord;
-import dev.lattice.sequencer.store.UploadIndex;
+import dev.lattice.store.LogRecord;
+import dev.lattice.store.UploadIndex;
 import java.util.concurrent.TimeUnit;
 
 /**

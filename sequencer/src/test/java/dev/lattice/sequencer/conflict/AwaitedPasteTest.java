@@ -6,7 +6,7 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.Conflict;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

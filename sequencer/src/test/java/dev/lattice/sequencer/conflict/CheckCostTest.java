@@ -16,7 +16,7 @@ import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.document.Edits;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;

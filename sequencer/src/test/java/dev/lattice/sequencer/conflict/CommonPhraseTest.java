@@ -3,7 +3,7 @@ package dev.lattice.sequencer.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.Originals;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -6,7 +6,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;

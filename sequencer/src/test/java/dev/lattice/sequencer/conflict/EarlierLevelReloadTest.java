@@ -2,7 +2,7 @@ package dev.lattice.sequencer.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

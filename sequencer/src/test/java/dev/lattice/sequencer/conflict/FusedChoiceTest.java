@@ -4,7 +4,7 @@ import static dev.lattice.sequencer.conflict.BatchScenario.parseEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.Conflict;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -3,9 +3,9 @@ package dev.lattice.sequencer.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.Originals;
-import dev.lattice.sequencer.store.ClientKey;
-import dev.lattice.sequencer.store.PendingCheck;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.ClientKey;
+import dev.lattice.store.PendingCheck;
+import dev.lattice.store.StoredMark;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

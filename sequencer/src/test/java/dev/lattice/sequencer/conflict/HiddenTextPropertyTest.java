@@ -6,7 +6,7 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Originals;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

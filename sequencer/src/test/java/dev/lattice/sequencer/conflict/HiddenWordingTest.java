@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.StoredMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -7,8 +7,8 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Originals;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.store.ClientKey;
-import dev.lattice.sequencer.store.PendingCheck;
+import dev.lattice.store.ClientKey;
+import dev.lattice.store.PendingCheck;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

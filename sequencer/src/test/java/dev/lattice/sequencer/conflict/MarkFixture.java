@@ -4,10 +4,10 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.sequencer.store.DocumentReader;
-import dev.lattice.sequencer.store.LogRecord;
-import dev.lattice.sequencer.store.StoredDocument;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.DocumentReader;
+import dev.lattice.store.LogRecord;
+import dev.lattice.store.StoredDocument;
+import dev.lattice.store.StoredMark;
 import java.util.ArrayList;
 import java.util.List;
 

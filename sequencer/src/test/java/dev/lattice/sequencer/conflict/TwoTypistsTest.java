@@ -3,8 +3,8 @@ package dev.lattice.sequencer.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
-import dev.lattice.sequencer.store.LogRecord;
-import dev.lattice.sequencer.store.StoredMark;
+import dev.lattice.store.LogRecord;
+import dev.lattice.store.StoredMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

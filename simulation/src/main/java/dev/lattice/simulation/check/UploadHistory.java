@@ -4,7 +4,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.LogRecord;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;

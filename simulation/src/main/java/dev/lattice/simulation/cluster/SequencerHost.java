@@ -4,7 +4,7 @@ import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.sequencer.SequencerNode;
-import dev.lattice.sequencer.store.DocumentApplier;
+import dev.lattice.store.DocumentApplier;
 import dev.lattice.testkit.SimulatedCrashMarker;
 import dev.lattice.testkit.SimulatedDisk;
 import dev.lattice.testkit.SimulatedProcess;

@@ -5,9 +5,9 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.shard.Failures;
-import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
+import dev.lattice.store.ClientKey;
 import java.util.function.Supplier;
 
 /** Checks the answers to one request against the history as it was when the request began. */

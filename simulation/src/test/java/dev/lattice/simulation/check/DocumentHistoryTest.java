@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.sequencer.store.ClientKey;
-import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.store.ClientKey;
+import dev.lattice.store.LogRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

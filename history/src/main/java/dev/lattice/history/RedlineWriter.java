@@ -1,0 +1,176 @@
+package dev.lattice.history;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ContentEncoder;
+import dev.lattice.protocol.history.Passage;
+import dev.lattice.runtime.budget.CostMeter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Encodes the {@link NetDifference} of two versions as passages with authors, merging neighbours of one type and user. */
+public final class RedlineWriter {
+    /** The format that changes a text's meaning, and therefore names the passage's user if several users formatted it. */
+    private static final String PRIMARY_FORMAT = "strike";
+
+    private static final int RUN_COST = 10;
+
+    private final Authors authors = new Authors();
+    private final CostMeter meter;
+    private final boolean listsFormatUsers;
+    private final Span.Cursor laterSpans;
+    private final ContentCursor earlierCursor;
+    private final ContentCursor laterCursor;
+    private final AuthorIndex deleters;
+    private final AuthorIndex inserters;
+    private final ByteChunks.Builder output = new ByteChunks.Builder();
+    private final ContentEncoder content = new ContentEncoder();
+    private Passage.Type type = Passage.Type.UNCHANGED;
+    private int author = ChangeList.NO_AUTHOR;
+    private Map<String, String> formatUsers = Map.of();
+
+    private RedlineWriter(VersionComparison comparison, boolean listsFormatUsers) {
+        this.listsFormatUsers = listsFormatUsers;
+        Attribution attribution = comparison.attributeEdits(authors);
+        List<Span> spans = attribution.listCreditedSpans();
+        meter = comparison.getMeter();
+        // The lists of changes and authors are no larger than the spans from which they are made.
+        meter.addBytes(attribution.getSpanBytes());
+        laterSpans = new Span.Cursor(spans);
+        earlierCursor = new ContentCursor(comparison.getEarlierContent(), meter);
+        laterCursor = new ContentCursor(comparison.getLaterContent(), meter);
+        ChunkedText earlierText = earlierCursor.getText();
+        ChunkedText laterText = laterCursor.getText();
+        ChangeList edits = NetChanges.listChanges(attribution, spans, laterText);
+        var changeAuthors = new ChangeAuthors(earlierText, laterText, edits, spans, authors);
+        deleters = changeAuthors.getDeleters();
+        inserters = changeAuthors.getInserters();
+        List<Hunk> hunks = NetDifference.findHunks(
+                earlierText, laterText, edits.listRetainedRanges(earlierText.length(), meter), meter);
+        int earlierIndex = 0;
+        int laterIndex = 0;
+        for (Hunk hunk : HunkCleanup.cleanHunks(earlierText, laterText, hunks)) {
+            writeEqualText(earlierIndex, laterIndex, hunk.laterStart());
+            deleters.visitAuthors(
+                    hunk.earlierStart(),
+                    hunk.earlierEnd(),
+                    (deleter, length) -> writeText(Passage.Type.DELETED, deleter, Map.of(), earlierCursor, length));
+            inserters.visitAuthors(hunk.laterStart(), hunk.laterEnd(), this::writeInsertedText);
+            earlierIndex = hunk.earlierEnd();
+            laterIndex = hunk.laterEnd();
+        }
+        writeEqualText(earlierIndex, laterIndex, laterText.length());
+        finishPassage();
+    }
+
+    /** Returns the encoded passages, or nothing if they exceed {@link Limits#MAX_CONTENT_BYTES}. */
+    public static Optional<ByteChunks> encodePassages(VersionComparison comparison, boolean listsFormatUsers) {
+        var writer = new RedlineWriter(comparison, listsFormatUsers);
+        return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
+    }
+
+    private void writeEqualText(int earlierStart, int laterStart, int laterEnd) {
+        int index = laterStart;
+        while (index < laterEnd) {
+            int length = Math.min(laterEnd - index, Math.min(earlierCursor.getRunLength(), laterCursor.getRunLength()));
+            Attributes change = RestoringEdit.computeChange(earlierCursor.getAttributes(), laterCursor.getAttributes());
+            earlierCursor.skipText(length);
+            for (Span span : laterSpans.readSpans(length)) {
+                if (change.isEmpty()) {
+                    writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, Map.of(), laterCursor, span.length());
+                } else {
+                    writeFormattedText(
+                            span,
+                            earlierStart + index - laterStart,
+                            index,
+                            change.toMap().keySet());
+                }
+                index += span.length();
+            }
+        }
+    }
+
+    private void writeFormattedText(Span span, int earlierIndex, int index, Set<String> keys) {
+        FormatChange primary = FormatChange.find(
+                span.formats(),
+                keys.contains(PRIMARY_FORMAT) ? PRIMARY_FORMAT : keys.iterator().next());
+        AuthorIndex.SpanVisitor writer = (formatter, length) -> writeText(
+                Passage.Type.FORMATTED, formatter, listFormatUsers(span, keys, formatter), laterCursor, length);
+        if (primary != null) {
+            writer.visitSpan(primary.author(), span.length());
+        } else if (authors.findRestorer(span) != ChangeList.NO_AUTHOR) {
+            writer.visitSpan(span.restorer(), span.length());
+        } else if (span.writer() == ChangeList.NO_AUTHOR) {
+            // The span has kept its formats, and is aligned with equal text that someone deleted.
+            deleters.visitAuthors(earlierIndex, earlierIndex + span.length(), writer);
+        } else {
+            // Retyping text with other formats changes them too.
+            inserters.visitAuthors(index, index + span.length(), writer);
+        }
+    }
+
+    private void writeInsertedText(int inserter, int length) {
+        for (Span span : laterSpans.readSpans(length)) {
+            // The characters of a span have had the same changes, but may have been inserted with different formats.
+            laterCursor.readText(span.length(), (text, start, end, attributes) -> {
+                Set<String> keys = span.formats() == null
+                        ? Set.of()
+                        : FormatChange.listNetChanges(span.formats(), attributes.toMap()).stream()
+                                .map(FormatChange::key)
+                                .collect(Collectors.toSet());
+                startPassage(Passage.Type.INSERTED, inserter, listFormatUsers(span, keys, inserter));
+                content.appendText(text, start, end, attributes);
+            });
+        }
+    }
+
+    /** Returns who changed each of {@code keys}, unless it was {@code passageAuthor}. */
+    private Map<String, String> listFormatUsers(Span span, Set<String> keys, int passageAuthor) {
+        if (!listsFormatUsers || keys.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, String> users = new TreeMap<>();
+        for (String key : keys) {
+            FormatChange change = FormatChange.find(span.formats(), key);
+            if (change != null && change.author() != passageAuthor) {
+                users.put(key, authors.getUser(change.author()));
+            }
+        }
+        return users;
+    }
+
+    private void writeText(
+            Passage.Type runType, int runAuthor, Map<String, String> runFormatUsers, ContentCursor cursor, int length) {
+        startPassage(runType, runAuthor, runFormatUsers);
+        cursor.readText(length, content::appendText);
+    }
+
+    /** Continues the current passage if it is of the same kind. */
+    private void startPassage(Passage.Type runType, int runAuthor, Map<String, String> runFormatUsers) {
+        meter.addCost(RUN_COST);
+        if (runType != type || runAuthor != author || !runFormatUsers.equals(formatUsers)) {
+            finishPassage();
+            type = runType;
+            author = runAuthor;
+            formatUsers = runFormatUsers;
+        }
+    }
+
+    private void finishPassage() {
+        if (!content.isEmpty()) {
+            ByteChunks passageContent = content.build();
+            if (!isTooLarge()) {
+                Passage.writeEncoded(output, type, authors.getUser(author), formatUsers, passageContent);
+            }
+        }
+    }
+
+    private boolean isTooLarge() {
+        return output.size() > Limits.MAX_CONTENT_BYTES;
+    }
+}

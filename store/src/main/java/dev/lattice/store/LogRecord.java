@@ -1,0 +1,397 @@
+package dev.lattice.store;
+
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.RequestKey;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.history.Author;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The payload of a shard log entry: a format version, a kind, the document ID, then the fields of that kind. */
+public sealed interface LogRecord {
+    String documentId();
+
+    byte[] encode();
+
+    /** Returns the user whose display name this record sets, if any. */
+    default @Nullable Author author() {
+        return null;
+    }
+
+    /** Throws {@link MalformedDataException} only if {@code payload} names no document. */
+    static LogRecord decode(byte[] payload) {
+        // Every format version keeps this header.
+        var reader = new ByteReader(payload);
+        int version = reader.readByte();
+        int kind = reader.readByte();
+        String documentId = reader.readString();
+        try {
+            StoredFormat.requireVersion(version);
+            return readFields(kind, documentId, reader);
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            return new Uninterpretable(documentId, payload, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static LogRecord readFields(int kind, String documentId, ByteReader reader) {
+        return switch (kind) {
+            case Creation.KIND ->
+                new Creation(
+                        documentId,
+                        reader.readInt64(),
+                        reader.readBytes(),
+                        readSchemaVersion(reader),
+                        reader.hasRemaining() ? Author.readFrom(reader) : null);
+            case Edit.KIND ->
+                new Edit(
+                        documentId,
+                        reader.readVarint(),
+                        reader.readBytes(),
+                        readSchemaVersion(reader),
+                        Originals.readAppended(reader));
+            case ClientClosure.KIND ->
+                new ClientClosure(
+                        documentId,
+                        new ClientKey(reader.readString(), reader.readString()),
+                        ClientRecord.readFrom(reader));
+            case AuthorName.KIND -> new AuthorName(documentId, Author.readFrom(reader));
+            case VersionName.KIND ->
+                new VersionName(
+                        documentId,
+                        reader.readVarint(),
+                        reader.readString(),
+                        reader.hasRemaining() ? RequestKey.readFrom(reader) : null);
+            case RequestRefusal.KIND ->
+                new RequestRefusal(documentId, RequestKey.readFrom(reader), DocumentResponse.readFrom(reader));
+            case ConflictReport.KIND -> new ConflictReport(documentId, StoredMark.readFrom(reader));
+            case ReadAccess.KIND ->
+                new ReadAccess(documentId, reader.readVarint(), reader.readString(), reader.readVarint());
+            case EditBase.KIND -> new EditBase(documentId, reader.readVarint(), reader.readVarint());
+            case FormatCost.KIND -> new FormatCost(documentId, reader.readVarint());
+            case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
+            case ConflictResolution.KIND ->
+                new ConflictResolution(
+                        documentId, reader.readVarint(), reader.hasRemaining() ? StoredChoices.readFrom(reader) : null);
+            case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
+            case Deletion.KIND -> new Deletion(documentId);
+            case Restoration.KIND ->
+                new Restoration(documentId, reader.readBoolean(), reader.readList(StoredDocument::readValue));
+            case ContentPart.KIND ->
+                new ContentPart(documentId, reader.readInt64(), reader.readVarint32(), reader.readBytes());
+            case UploadExpiry.KIND -> new UploadExpiry(documentId);
+            case NonceReset.KIND -> new NonceReset(documentId);
+            default -> throw new MalformedDataException("Unknown log record kind=" + kind);
+        };
+    }
+
+    private static ByteWriter startRecord(int kind, String documentId, int variableBytes) {
+        return StoredFormat.startValue(32 + documentId.length() + variableBytes)
+                .writeByte(kind)
+                .writeString(documentId);
+    }
+
+    private static int readSchemaVersion(ByteReader reader) {
+        return reader.hasRemaining() ? reader.readVarint32() : Schema.INITIAL_VERSION;
+    }
+
+    /** Appends {@code schemaVersion} unless it is the initial one, which costs a keystroke no byte. */
+    private static byte[] finishRecord(ByteWriter writer, int schemaVersion) {
+        return (schemaVersion == Schema.INITIAL_VERSION ? writer : writer.writeVarint(schemaVersion)).toByteArray();
+    }
+
+    /** A record that this release cannot decode. It stops its document; see {@link HeldRecords}. */
+    record Uninterpretable(String documentId, byte[] payload, String cause) implements LogRecord {
+        @Override
+        public byte[] encode() {
+            return payload;
+        }
+    }
+
+    /** A record that takes a number in its document's log. */
+    sealed interface Numbered extends LogRecord {
+        long seq();
+
+        /** The encoded {@link Entry}. */
+        byte[] entry();
+
+        /** The lowest schema version that has every construct of the entry. */
+        int schemaVersion();
+    }
+
+    /** Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID. */
+    record Creation(
+            String documentId,
+            long nonce,
+            byte[] entry,
+            int schemaVersion,
+            @Nullable Author author) implements Numbered {
+        private static final int KIND = 1;
+
+        public Creation(String documentId, long nonce, byte[] entry) {
+            this(documentId, nonce, entry, Schema.INITIAL_VERSION);
+        }
+
+        public Creation(String documentId, long nonce, byte[] entry, int schemaVersion) {
+            this(documentId, nonce, entry, schemaVersion, null);
+        }
+
+        @Override
+        public long seq() {
+            return 1;
+        }
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, entry.length)
+                    .writeInt64(nonce)
+                    .writeBytes(entry);
+            if (author == null) {
+                return finishRecord(writer, schemaVersion);
+            }
+            author.writeTo(writer.writeVarint(schemaVersion));
+            return writer.toByteArray();
+        }
+    }
+
+    /** One part of a {@link dev.lattice.protocol.StagedContent}. It precedes the {@link Creation}, which discards the parts of other uploads. */
+    record ContentPart(String documentId, long uploadId, int index, byte[] bytes) implements LogRecord {
+        private static final int KIND = 8;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, bytes.length)
+                    .writeInt64(uploadId)
+                    .writeVarint(index)
+                    .writeBytes(bytes)
+                    .toByteArray();
+        }
+    }
+
+    /** Discards every earlier {@link ContentPart} of an ID that has no document. The ID stays free. */
+    record UploadExpiry(String documentId) implements LogRecord {
+        private static final int KIND = 9;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).toByteArray();
+        }
+    }
+
+    /** A transformed edit. It also advances its author's row of the deduplication table, and its originals become a {@link PendingCheck}. */
+    record Edit(String documentId, long seq, byte[] entry, int schemaVersion, Originals originals) implements Numbered {
+        private static final int KIND = 2;
+
+        public Edit(String documentId, long seq, byte[] entry) {
+            this(documentId, seq, entry, Schema.INITIAL_VERSION, Originals.NONE);
+        }
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer =
+                    startRecord(KIND, documentId, entry.length).writeVarint(seq).writeBytes(entry);
+            return originals.isEmpty()
+                    ? finishRecord(writer, schemaVersion)
+                    : originals.writeAppended(writer.writeVarint(schemaVersion)).toByteArray();
+        }
+    }
+
+    /** Removes the {@link PendingCheck} of entry {@code seq}, whose conflicts precede this record. */
+    record CheckCompletion(String documentId, long seq) implements LogRecord {
+        private static final int KIND = 18;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).writeVarint(seq).toByteArray();
+        }
+    }
+
+    /** With the next entry, {@code seq}, {@code user} shows that it may read the versions from {@code firstReadableSeq}. */
+    record ReadAccess(String documentId, long seq, String user, long firstReadableSeq) implements LogRecord {
+        private static final int KIND = 19;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, user.length())
+                    .writeVarint(seq)
+                    .writeString(user)
+                    .writeVarint(firstReadableSeq)
+                    .toByteArray();
+        }
+    }
+
+    /** The author of the next entry, {@code seq}, had seen no other client's entry after {@code baseSeq}. */
+    record EditBase(String documentId, long seq, long baseSeq) implements LogRecord {
+        private static final int KIND = 20;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0)
+                    .writeVarint(seq)
+                    .writeVarint(baseSeq)
+                    .toByteArray();
+        }
+    }
+
+    /** The next entry rewrites existing runs that have up to {@code rewrittenBytes} of formats, which only its content shows. */
+    record FormatCost(String documentId, long rewrittenBytes) implements LogRecord {
+        private static final int KIND = 27;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).writeVarint(rewrittenBytes).toByteArray();
+        }
+    }
+
+    /** Closes a client ID after a permanent rejection. */
+    record ClientClosure(String documentId, ClientKey client, ClientRecord finalRecord) implements LogRecord {
+        private static final int KIND = 3;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 256)
+                    .writeString(client.user())
+                    .writeString(client.clientId());
+            finalRecord.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** Sets the display name of a user. */
+    record AuthorName(String documentId, Author author) implements LogRecord {
+        private static final int KIND = 24;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 64);
+            author.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** Sets the name of version {@code seq}, or removes it if {@code name} is empty. It is also the outcome of {@code requestKey}. */
+    record VersionName(
+            String documentId,
+            long seq,
+            String name,
+            @Nullable RequestKey requestKey) implements LogRecord {
+        private static final int KIND = 4;
+
+        public VersionName(String documentId, long seq, String name) {
+            this(documentId, seq, name, null);
+        }
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, name.length())
+                    .writeVarint(seq)
+                    .writeString(name);
+            if (requestKey != null) {
+                requestKey.writeTo(writer);
+            }
+            return writer.toByteArray();
+        }
+    }
+
+    /** Every later attempt of {@code requestKey} gets {@code response}. The document need not exist. */
+    record RequestRefusal(String documentId, RequestKey requestKey, DocumentResponse response) implements LogRecord {
+        private static final int KIND = 32;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 256);
+            requestKey.writeTo(writer);
+            response.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** Creates or replaces a conflict. It has no effect on one that a {@link ConflictResolution} names. */
+    record ConflictReport(String documentId, StoredMark mark) implements LogRecord {
+        private static final int KIND = 16;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 256);
+            mark.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /**
+     * Ends a conflict permanently, so that a report that is still in flight does not open it again.
+     *
+     * @param choices null unless a user has dismissed a conflict with wordings, and below feature level 4
+     */
+    record ConflictResolution(
+            String documentId, long conflictId, @Nullable StoredChoices choices) implements LogRecord {
+        private static final int KIND = 17;
+
+        public ConflictResolution(String documentId, long conflictId) {
+            this(documentId, conflictId, null);
+        }
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 0).writeVarint(conflictId);
+            writeChoices(writer);
+            return writer.toByteArray();
+        }
+
+        void writeChoices(ByteWriter writer) {
+            if (choices != null) {
+                choices.writeTo(writer);
+            }
+        }
+    }
+
+    /** No numbered record follows this one. */
+    record Freeze(String documentId, FreezeStamp stamp) implements LogRecord {
+        private static final int KIND = 5;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 64);
+            stamp.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** The last record of a document. It replaces all stored values by a tombstone. */
+    record Deletion(String documentId) implements LogRecord {
+        private static final int KIND = 6;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).toByteArray();
+        }
+    }
+
+    /** Gives every replica the generation of an owner that has lost the document's nonce; see {@link LostMetadata}. */
+    record NonceReset(String documentId) implements LogRecord {
+        private static final int KIND = 40;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).toByteArray();
+        }
+    }
+
+    /** Stored values from a backup, keyed without the document's prefix. The document is unusable until its last part. */
+    record Restoration(String documentId, boolean last, List<KeyValue> values) implements LogRecord {
+        private static final int KIND = 7;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 1024)
+                    .writeBoolean(last)
+                    .writeList(values, StoredDocument::writeValue)
+                    .toByteArray();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.lattice.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BufferedDocumentTest {
+    private static final List<String> TEXTS = List.of("a", "b", "😀", "xy", "é".repeat(70));
+
+    @Test
+    void acceptsAndRejectsExactlyWhatDocumentDoes() {
+        int rejectionCount = 0;
+        for (int seed = 0; seed < 500; seed++) {
+            var random = new SplittableRandom(seed);
+            Document expected = Document.fromText("one 😀 two 😀 three\n");
+            var actual = new BufferedDocument(expected.createSnapshot());
+            int[] carets = random.ints(1 + seed % 6, 0, expected.getLength()).toArray();
+            for (int step = 0; step < 200; step++) {
+                int typist = random.nextInt(carets.length);
+                Delta edit = createEdit(random, carets[typist]);
+
+                String violation = findViolation(() -> expected.apply(edit));
+
+                assertThat(findViolation(() -> actual.apply(edit)))
+                        .as("seed=%d step=%d", seed, step)
+                        .isEqualTo(violation);
+                assertThat(actual.getLength()).isEqualTo(expected.getLength());
+                if (violation.isEmpty()) {
+                    Arrays.setAll(carets, index -> edit.transformPosition(carets[index], false));
+                } else {
+                    rejectionCount++;
+                    carets[typist] = random.nextInt(expected.getLength() + 1);
+                }
+            }
+            assertThat(actual.createSnapshot().toDelta()).as("seed=%d", seed).isEqualTo(expected.toDelta());
+        }
+        assertThat(rejectionCount).isBetween(1000, 30_000);
+    }
+
+    @Test
+    void enforcesLengthLimitOnKeystrokes() {
+        int remainingLength = 300;
+        var document = new BufferedDocument(
+                Document.fromText("a".repeat(Schema.MAX_DOCUMENT_LENGTH - remainingLength - 1) + "\n"));
+        IntStream.range(0, remainingLength)
+                .forEach(index -> document.apply(Delta.insertAt(1000 * (index % 4) + index, "x")));
+
+        assertThatThrownBy(() -> document.apply(Delta.insertAt(0, "x")))
+                .hasMessageContaining("documentLength=16000001");
+    }
+
+    private static Delta createEdit(RandomGenerator random, int caret) {
+        int index = random.nextInt(4) == 0 ? Math.max(0, caret + random.nextInt(-3, 3)) : caret;
+        int length = random.nextInt(1, 4);
+        Attributes attributes = random.nextInt(15) == 0 ? Attributes.of("bold", true) : Attributes.NONE;
+        String text = TEXTS.get(random.nextInt(random.nextInt(20) == 0 ? TEXTS.size() : TEXTS.size() - 1));
+        return switch (random.nextInt(30)) {
+            case 0 ->
+                Delta.builder()
+                        .retain(length, Attributes.of("italic", true))
+                        .insert(text)
+                        .build();
+            case 1 -> Delta.builder().retain(index).insert(text).delete(length).build();
+            case 2 -> Delta.builder().insert("xy").delete(1).build();
+            case 3, 4, 5, 6, 7, 8 -> Delta.deleteAt(Math.max(0, index - length), length);
+            default -> Delta.insertAt(index, text, attributes);
+        };
+    }
+
+    private static String findViolation(Runnable edit) {
+        try {
+            edit.run();
+            return "";
+        } catch (InvalidDeltaException exception) {
+            return exception.toString();
+        }
+    }
+}
