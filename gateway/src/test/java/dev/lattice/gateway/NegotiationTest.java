@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
-import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
@@ -27,7 +26,6 @@ class NegotiationTest {
             new ClientMessage.Submit(1, 1, 0, DeltaCodec.encode(Delta.insertAt(0, "x")), true);
 
     private GatewayFixture fixture = new GatewayFixture();
-    private long lastClientSeq;
 
     @Test
     void permitsLowerOfClientAndClusterLevel() {
@@ -84,72 +82,38 @@ class NegotiationTest {
         assertThat(older.received.getErrorCode()).isEqualTo("unsupported_schema");
     }
 
-    @Test
-    void announcesOriginalsForThePendingEditsOfALevel3Client() {
-        FakeConnection older = openClient(3, 1);
-        assertThat(isAnnounced(older, 0, 1, 0)).isTrue();
-        assertThat(isAnnounced(older, 0, 2, 0)).isFalse();
-
-        for (int index = 0; index < 8; index++) {
-            assertThat(isAnnounced(older, 1, 3, 0)).isTrue();
-        }
-        assertThat(isAnnounced(older, 1, 4, 0)).as("after a full window").isTrue();
-        assertThat(isAnnounced(older, 1, 5, 1)).isFalse();
-        assertThat(isAnnounced(older, 1, 6, 0)).as("after the carrier").isFalse();
-
-        assertThat(isAnnounced(openClient(4, 1), 0, 1, 0)).isFalse();
-    }
-
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void announcesEveryEditOfALevel3ClientThatMayBeAnUndo(int clusterLevel) {
+    @ValueSource(ints = {4, 5})
+    void forwardsDeclarationOnlyFromLevel5(int clusterLevel) {
         fixture = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), clusterLevel);
-        FakeConnection older = openClient(3, 1);
-        isAnnounced(older, 0, 1, 0);
-        byte[] insert = DeltaCodec.encode(Delta.insertAt(0, "x"));
-        byte[] replacement =
-                DeltaCodec.encode(Delta.builder().insert("x").delete(1).build());
-        byte[] carrier = Arrays.copyOf(insert, insert.length + 1);
-
-        assertThat(isAnnounced(older, new ClientMessage.Submit(2, 2, 0, insert, false, 0)))
-                .isTrue();
-        assertThat(isAnnounced(older, new ClientMessage.Submit(3, 3, 0, replacement, true, 0)))
-                .isTrue();
-        assertThat(isAnnounced(older, new ClientMessage.Submit(4, 4, 0, carrier, false, 1)))
-                .isTrue();
-        assertThat(isAnnounced(older, new ClientMessage.Submit(5, 5, 0, insert, true, 0)))
-                .isFalse();
-        byte[] backspace = DeltaCodec.encode(Delta.builder().retain(1).delete(1).build());
-        byte[] splitDeletion =
-                DeltaCodec.encode(Delta.builder().delete(1).retain(1).delete(1).build());
-        assertThat(isAnnounced(older, new ClientMessage.Submit(6, 6, 0, backspace, false, 0)))
-                .isFalse();
-        assertThat(isAnnounced(older, new ClientMessage.Submit(7, 7, 0, splitDeletion, false, 0)))
-                .isTrue();
-
-        FakeConnection newer = openClient(4, 1);
-        assertThat(isAnnounced(newer, new ClientMessage.Submit(8, 8, 0, insert, false, 0)))
-                .as("the first edit, for which level 3 has no provisional original")
-                .isEqualTo(clusterLevel == 3);
-        assertThat(isAnnounced(newer, new ClientMessage.Submit(9, 9, 0, insert, false, 0)))
-                .isFalse();
-    }
-
-    /** Submits an edit, and returns whether it reaches the owner with an announcement. */
-    private boolean isAnnounced(FakeConnection client, long attempt, long baseSeq, int originalsBytes) {
         byte[] keystroke = DeltaCodec.encode(Delta.insertAt(0, "x"));
-        byte[] bytes = Arrays.copyOf(keystroke, keystroke.length + originalsBytes);
-        return isAnnounced(
-                client, new ClientMessage.Submit(++lastClientSeq, baseSeq, attempt, bytes, true, originalsBytes));
+        byte[] payload = new ByteWriter()
+                .writeRaw(keystroke)
+                .writeRaw(new byte[] {7, 8, 9})
+                .toByteArray();
+
+        openClient(5, 1).sendToGateway(new ClientMessage.Submit(1, 1, 0, payload, false, 1, 2));
+        fixture.runMillis(50);
+
+        assertThat(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class))
+                .singleElement()
+                .satisfies(submit -> {
+                    assertThat(submit.delta()).isEqualTo(keystroke);
+                    assertThat(submit.originals().encoded()).containsExactly(7);
+                    assertThat(submit.declaration()).isEqualTo(clusterLevel == 5 ? new byte[] {8, 9} : new byte[0]);
+                });
     }
 
-    private boolean isAnnounced(FakeConnection client, ClientMessage.Submit submit) {
-        fixture.first.messages.clear();
-        client.sendToGateway(submit);
+    @Test
+    void refusesDeclarationThatExceedsItsMessage() {
+        FakeConnection client = openClient(5, 1);
+
+        client.sendToGateway(new ClientMessage.Submit(1, 1, 0, new byte[4], false, 2, 3));
         fixture.runMillis(50);
-        return Announcement.isPrefixOf(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class)
-                .get(0)
-                .originals());
+
+        assertThat(client.received.getErrorCode()).isEqualTo("malformed_request");
+        assertThat(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class))
+                .isEmpty();
     }
 
     /** Sends the OPEN of a client that knows no levels, followed by {@code appendedFields}. */

@@ -51,7 +51,9 @@ public enum Feature {
     /** A sequencer stores a copy of the revocations and of the feature level. */
     LOCAL_METADATA(4),
     /** An edit may carry provisional originals. */
-    PROVISIONAL_ORIGINALS(4);
+    PROVISIONAL_ORIGINALS(4),
+    /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */
+    DECLARATIONS(5);
 
     private final int level;
 

@@ -11,7 +11,7 @@ public final class FeatureLevel {
     public static final int INITIAL = 1;
 
     /** The highest level that this release supports. */
-    public static final int HIGHEST = 4;
+    public static final int HIGHEST = 5;
 
     private FeatureLevel() {}
 

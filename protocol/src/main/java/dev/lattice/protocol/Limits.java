@@ -10,6 +10,9 @@ public final class Limits {
     /** The most that one edit may carry of {@link Originals}. */
     public static final int MAX_ORIGINALS_BYTES = 4 << 20;
 
+    /** The largest encoded declaration of an edit. */
+    public static final int MAX_DECLARATION_BYTES = 4 << 20;
+
     /** The largest encoded content of a new document. */
     public static final int MAX_CONTENT_BYTES = 56 << 20;
 

@@ -17,7 +17,7 @@ public record ConflictState(boolean hasHadConflicts, long reportedSeq, long chec
     /** A record that this state already reflects changes nothing. */
     ConflictState applyRecord(LogRecord record) {
         if (record instanceof LogRecord.Edit edit) {
-            return edit.originals().isEmpty()
+            return !edit.needsCheck()
                     ? this
                     : new ConflictState(hasHadConflicts, Math.max(reportedSeq, edit.seq()), checkedSeq);
         }

@@ -5,6 +5,7 @@ import dev.lattice.log.LogEntry;
 import dev.lattice.log.storage.DamageLocator;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.history.Author;
@@ -181,6 +182,7 @@ public final class DocumentApplier implements EntryApplier {
         private final KeyValueReader store;
         private final WriteBatch batch;
         private final List<Entry> chunk = new ArrayList<>();
+        private final List<Provenance> provenances = new ArrayList<>();
         private final List<LogRecord> appliedRecords = new ArrayList<>();
         private final ClientChanges clientChanges = new ClientChanges();
         private final boolean hadStagedParts;
@@ -395,7 +397,8 @@ public final class DocumentApplier implements EntryApplier {
             }
             schedule = newSchedule;
             chunk.add(entry);
-            chunkDeltaBytes += entry.delta().length;
+            provenances.add(record.provenance());
+            chunkDeltaBytes += entry.delta().length + record.provenance().declaration().length;
             if (chunk.size() == HistoryChunk.MAX_ENTRIES || chunkDeltaBytes >= HistoryChunk.TARGET_DELTA_BYTES) {
                 writeChunk();
             }
@@ -404,8 +407,9 @@ public final class DocumentApplier implements EntryApplier {
 
         private void writeChunk() {
             if (!chunk.isEmpty()) {
-                batch.put(keys.createHistoryKey(head.seq()), HistoryChunk.encode(chunk));
+                batch.put(keys.createHistoryKey(head.seq()), HistoryChunk.encode(chunk, provenances));
                 chunk.clear();
+                provenances.clear();
                 chunkDeltaBytes = 0;
             }
         }

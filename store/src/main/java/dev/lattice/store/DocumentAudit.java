@@ -3,6 +3,7 @@ package dev.lattice.store;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -35,7 +36,7 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
         }
         var replay = new Replay(document);
         if (!head.deleted()) {
-            document.createReader().visitEntries(0, head.seq(), replay);
+            document.createReader().visitEdits(0, head.seq(), replay);
         } else if (document.streamValues().count() > 1) {
             throw new MalformedDataException("The document is deleted, but has values besides its tombstone");
         }
@@ -63,7 +64,7 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
         return new DocumentAudit(head.keepRebuiltFields(), historyDigest, valuesDigest);
     }
 
-    private static final class Replay implements DocumentReader.EntryVisitor {
+    private static final class Replay implements DocumentReader.EditVisitor {
         final NavigableSet<Long> snapshotSeqs = new TreeSet<>();
         final MessageDigest digest = Sha256.createDigest();
         private final StoredDocument document;
@@ -77,8 +78,11 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
         }
 
         @Override
-        public boolean visitEntry(long seq, Entry entry) {
+        public boolean visitEdit(long seq, Entry entry, Provenance provenance) {
             digest.update(entry.toBytes());
+            if (!provenance.isEmpty()) {
+                digest.update(provenance.toBytes());
+            }
             Delta delta = DeltaCodec.decode(entry.delta());
             if (content == null) {
                 content = new BufferedDocument(Document.fromContent(delta));

@@ -3,6 +3,7 @@ package dev.lattice.store;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -39,6 +40,12 @@ public final class DocumentReader {
     public interface EntryVisitor {
         /** Returns whether to continue. */
         boolean visitEntry(long seq, Entry entry);
+    }
+
+    /** Receives entries in log order, with what was logged beside them. */
+    public interface EditVisitor {
+        /** Returns whether to continue. */
+        boolean visitEdit(long seq, Entry entry, Provenance provenance);
     }
 
     /** Entry 1, whose {@code header} has an empty delta. */
@@ -184,11 +191,24 @@ public final class DocumentReader {
 
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
     public void visitEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
+        visitEdits(afterSeq, lastSeq, false, (seq, entry, provenance) -> visitor.visitEntry(seq, entry));
+    }
+
+    /** Like {@link #visitEntries}, and also decodes each entry's provenance. */
+    public void visitEdits(long afterSeq, long lastSeq, EditVisitor visitor) {
+        visitEdits(afterSeq, lastSeq, true, visitor);
+    }
+
+    private void visitEdits(long afterSeq, long lastSeq, boolean readsProvenance, EditVisitor visitor) {
         visitStoredEntries(
-                afterSeq,
-                lastSeq,
-                (seq, entry) -> visitor.visitEntry(
-                        seq, seq == 1 ? entry.withDelta(resolveContent(entry).joinChunks()) : entry));
+                new EntryCursor(
+                        afterSeq,
+                        readsProvenance,
+                        (seq, entry, provenance) -> visitor.visitEdit(
+                                seq,
+                                seq == 1 ? entry.withDelta(resolveContent(entry).joinChunks()) : entry,
+                                provenance)),
+                lastSeq);
     }
 
     /** Returns the encoded size of version 1, without reading its parts. */
@@ -212,17 +232,16 @@ public final class DocumentReader {
 
     private Entry readStoredFirstEntry() {
         List<Entry> entries = new ArrayList<>(1);
-        visitStoredEntries(0, 1, (seq, entry) -> entries.add(entry));
+        visitStoredEntries(new EntryCursor(0, false, (seq, entry, provenance) -> entries.add(entry)), 1);
         return entries.get(0);
     }
 
     /** Like {@link #visitEntries}, but entry 1 may refer to its parts instead of containing them. */
-    private void visitStoredEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
-        var cursor = new EntryCursor(afterSeq, visitor);
+    private void visitStoredEntries(EntryCursor cursor, long lastSeq) {
         visitChunkEntries(cursor, Math.min(lastSeq, findFirstOverlaySeq() - 1));
         for (LogRecord record : overlay) {
             if (record instanceof LogRecord.Numbered numbered && cursor.needsEntry(numbered.seq(), lastSeq)) {
-                cursor.visitEntry(decodeEntry(numbered));
+                cursor.visitEntry(decodeEntry(numbered), numbered.provenance());
             }
         }
         // The store's snapshot is newer than the overlay, so readHead may return a seq beyond the overlay's last.
@@ -430,12 +449,15 @@ public final class DocumentReader {
     private void visitChunkEntries(EntryCursor cursor, long lastStoredSeq) {
         if (!cursor.stopped && cursor.visitedSeq < lastStoredSeq) {
             scanChunks(cursor.visitedSeq, chunk -> {
-                List<Entry> entries = HistoryChunk.decode(chunk.value());
+                HistoryChunk.Decoded decoded = HistoryChunk.decode(chunk.value());
+                List<Entry> entries = decoded.entries();
+                List<Provenance> provenances = cursor.readsProvenance ? decoded.readProvenances() : null;
                 storedEntryCount += entries.size();
                 long seq = DocumentKeys.parseSeq(chunk.key()) - entries.size();
-                for (Entry entry : entries) {
+                for (int index = 0; index < entries.size(); index++) {
                     if (cursor.needsEntry(++seq, lastStoredSeq)) {
-                        cursor.visitEntry(entry);
+                        cursor.visitEntry(
+                                entries.get(index), provenances == null ? Provenance.NONE : provenances.get(index));
                     }
                 }
                 return cursor.needsEntry(seq + 1, lastStoredSeq);
@@ -454,11 +476,13 @@ public final class DocumentReader {
 
     /** Passes on consecutive entries only, so a gap ends the visit short of its last entry. */
     private final class EntryCursor {
-        final EntryVisitor visitor;
+        final boolean readsProvenance;
+        final EditVisitor visitor;
         long visitedSeq;
         boolean stopped;
 
-        EntryCursor(long afterSeq, EntryVisitor visitor) {
+        EntryCursor(long afterSeq, boolean readsProvenance, EditVisitor visitor) {
+            this.readsProvenance = readsProvenance;
             this.visitedSeq = afterSeq;
             this.visitor = visitor;
         }
@@ -467,9 +491,9 @@ public final class DocumentReader {
             return !stopped && seq == visitedSeq + 1 && seq <= lastSeq;
         }
 
-        void visitEntry(Entry entry) {
+        void visitEntry(Entry entry, Provenance provenance) {
             job.requireActive();
-            stopped = !visitor.visitEntry(++visitedSeq, entry);
+            stopped = !visitor.visitEdit(++visitedSeq, entry, provenance);
         }
     }
 }

@@ -1,11 +1,13 @@
 package dev.lattice.store;
 
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,8 @@ import java.util.Map;
  *
  * <p>A chunk holds a count, then for each entry: an index into the chunk's authors (followed by the author and its
  * {@code clientSeq} if the index is new), the time since the previous entry, and the delta. A delta of a retain and one
- * more component, as every keystroke is, stores its position relative to its author's previous one.
+ * more component, as every keystroke is, stores its position relative to its author's previous one. If any entry has
+ * a {@link Provenance}, that of each entry follows the last.
  */
 final class HistoryChunk {
     /** Bounds the work that a read spends on entries before the one that it needs. */
@@ -40,9 +43,25 @@ final class HistoryChunk {
         }
     }
 
+    /** The entries of a chunk, and the rest of its bytes. */
+    record Decoded(List<Entry> entries, ByteReader remainder) {
+        /** Returns one for each entry. Call it at most once. */
+        List<Provenance> readProvenances() {
+            if (!remainder.hasRemaining()) {
+                return Collections.nCopies(entries.size(), Provenance.NONE);
+            }
+            List<Provenance> provenances = new ArrayList<>(entries.size());
+            while (provenances.size() < entries.size()) {
+                provenances.add(Provenance.readFrom(remainder));
+            }
+            remainder.requireEnd();
+            return provenances;
+        }
+    }
+
     private HistoryChunk() {}
 
-    static byte[] encode(List<Entry> entries) {
+    static byte[] encode(List<Entry> entries, List<Provenance> provenances) {
         ByteWriter writer = StoredFormat.startValue(128 + 12 * entries.size()).writeVarint(entries.size());
         Map<ClientKey, Author> authors = new HashMap<>();
         int authorCount = 0;
@@ -65,10 +84,13 @@ final class HistoryChunk {
             previousTimeMillis = entry.timeMillis();
             writeDelta(writer, author, entry.delta());
         }
+        if (!provenances.stream().allMatch(Provenance::isEmpty)) {
+            provenances.forEach(provenance -> provenance.writeTo(writer));
+        }
         return writer.toByteArray();
     }
 
-    static List<Entry> decode(byte[] chunk) {
+    static Decoded decode(byte[] chunk) {
         ByteReader reader = StoredFormat.openValue(chunk);
         int entryCount = reader.readVarint32();
         List<Entry> entries = new ArrayList<>(Math.min(entryCount, MAX_ENTRIES));
@@ -90,8 +112,7 @@ final class HistoryChunk {
             byte[] delta = readDelta(reader, author, deltaBuffer);
             entries.add(new Entry(author.key.user(), author.key.clientId(), author.nextClientSeq++, timeMillis, delta));
         }
-        reader.requireEnd();
-        return entries;
+        return new Decoded(entries, reader);
     }
 
     private static void writeDelta(ByteWriter writer, Author author, byte[] delta) {

@@ -3,6 +3,7 @@ package dev.lattice.store;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -55,6 +56,15 @@ public sealed interface LogRecord {
                         reader.readBytes(),
                         readSchemaVersion(reader),
                         Originals.readAppended(reader));
+            case Edit.DECLARED_KIND ->
+                new Edit(
+                        documentId,
+                        reader.readVarint(),
+                        reader.readBytes(),
+                        reader.readVarint32(),
+                        Originals.NONE,
+                        Provenance.readFrom(reader),
+                        reader.readBoolean());
             case ClientClosure.KIND ->
                 new ClientClosure(
                         documentId,
@@ -122,6 +132,10 @@ public sealed interface LogRecord {
 
         /** The lowest schema version that has every construct of the entry. */
         int schemaVersion();
+
+        default Provenance provenance() {
+            return Provenance.NONE;
+        }
     }
 
     /** Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID. */
@@ -183,9 +197,28 @@ public sealed interface LogRecord {
         }
     }
 
-    /** A transformed edit. It also advances its author's row of the deduplication table, and its originals become a {@link PendingCheck}. */
-    record Edit(String documentId, long seq, byte[] entry, int schemaVersion, Originals originals) implements Numbered {
+    /**
+     * A transformed edit. It also advances its author's row of the deduplication table.
+     *
+     * @param originals empty from feature level 5. Below it they become a {@link PendingCheck}
+     * @param provenance empty below feature level 5
+     * @param needsCheck whether the edit can change the document's conflicts, other than by moving them
+     */
+    record Edit(
+            String documentId,
+            long seq,
+            byte[] entry,
+            int schemaVersion,
+            Originals originals,
+            Provenance provenance,
+            boolean needsCheck)
+            implements Numbered {
         private static final int KIND = 2;
+        private static final int DECLARED_KIND = 41;
+
+        public Edit(String documentId, long seq, byte[] entry, int schemaVersion, Originals originals) {
+            this(documentId, seq, entry, schemaVersion, originals, Provenance.NONE, !originals.isEmpty());
+        }
 
         public Edit(String documentId, long seq, byte[] entry) {
             this(documentId, seq, entry, Schema.INITIAL_VERSION, Originals.NONE);
@@ -193,6 +226,15 @@ public sealed interface LogRecord {
 
         @Override
         public byte[] encode() {
+            if (!provenance.isEmpty()) {
+                ByteWriter writer = startRecord(
+                                DECLARED_KIND, documentId, entry.length + provenance.declaration().length)
+                        .writeVarint(seq)
+                        .writeBytes(entry)
+                        .writeVarint(schemaVersion);
+                provenance.writeTo(writer);
+                return writer.writeBoolean(needsCheck).toByteArray();
+            }
             ByteWriter writer =
                     startRecord(KIND, documentId, entry.length).writeVarint(seq).writeBytes(entry);
             return originals.isEmpty()

@@ -53,7 +53,7 @@ final class LostMetadata {
         store.scanRange(
                 keys.createHistoryKey(0),
                 keys.createHistoryKey(Long.MAX_VALUE),
-                chunk -> !firstEntries.addAll(HistoryChunk.decode(chunk.value())));
+                chunk -> !firstEntries.addAll(HistoryChunk.decode(chunk.value()).entries()));
         return SnapshotSchedule.INITIAL.addEntry(1, firstEntries.get(0).delta());
     }
 }

@@ -68,7 +68,8 @@ public final class Subscription {
             String clientId,
             ClientMessage.Submit edit,
             Originals originals,
-            String authorName) {
+            String authorName,
+            byte[] declaration) {
         lastEditTick = subscriptions.getTick();
         markUsed();
         if (!accepted || link == null) {
@@ -89,7 +90,8 @@ public final class Subscription {
                 edit.delta(),
                 edit.continuation(),
                 originals,
-                authorName));
+                authorName,
+                declaration));
         return true;
     }
 

@@ -9,7 +9,6 @@ import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.latency.ConnectionLatency;
 import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.ot.Schema;
-import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
@@ -86,7 +85,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     private byte[] resumeToken = {};
     private int featureLevel = FeatureLevel.INITIAL;
-    private boolean sendsAnnouncements;
+
     private int maxSchemaVersion;
     private int queuedControlCount;
     private final List<byte[]> reservedMessages = new ArrayList<>(0);
@@ -140,10 +139,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     }
 
     /** Returns whether the client announces its own marks. */
-    boolean sendsAnnouncements() {
-        return sendsAnnouncements;
-    }
-
     long findFirstReadableSeq() {
         return context.resumeTokens()
                 .findFirstReadableSeq(
@@ -380,7 +375,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         ClientMessage.Open request = Objects.requireNonNull(openRequest);
         featureLevel =
                 Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());
-        sendsAnnouncements = Announcement.isSupportedBy(request.maxFeatureLevel());
+
         openRequest = null;
         resumed = request.generation() != 0;
         this.resumeToken = resumeToken;

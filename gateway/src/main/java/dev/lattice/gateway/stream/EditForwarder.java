@@ -5,7 +5,6 @@ import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.gateway.routing.Subscription;
-import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
@@ -13,6 +12,7 @@ import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +31,7 @@ final class EditForwarder {
     private final UserQuotas.Quota quota;
     private final String user;
     private final String clientId;
-    private final OriginalAnnouncer announcer = new OriginalAnnouncer();
+
     private Originals emptyOriginals = Originals.NONE;
     /** The last attempt whose first edit carried the user's name. The owner logs no later edit without that one. */
     private long namedAttempt = -1;
@@ -64,7 +64,7 @@ final class EditForwarder {
             forwardClosure(part.submit(), nowNanos);
             return;
         }
-        requireValidSize(part.totalBytes(), part.submit().originalsBytes());
+        requireValidSize(part.totalBytes(), part.submit());
         UploadStore.Progress progress =
                 context.uploads().addPart(new UploadStore.Key(documentId, user, clientId), part, nowNanos);
         byte[] delta = progress.delta();
@@ -135,7 +135,7 @@ final class EditForwarder {
 
     /** Returns false if the client must resend. */
     private boolean tryForwardEdit(ClientMessage.Submit submit, long nowNanos) {
-        requireValidSize(submit.delta().length, submit.originalsBytes());
+        requireValidSize(submit.delta().length, submit);
         if (submit.attempt() == refusedAttempt && nowNanos < refusedUntilNanos) {
             // These edits follow a refused one, so the owner could not accept them either.
             return false;
@@ -165,27 +165,23 @@ final class EditForwarder {
                         && sentName.equals(session.getGrant().name())
                 ? ""
                 : AuthorNames.selectName(context.clusterLevel(), session.getGrant());
-        ClientMessage.Submit edit = submit;
-        Originals originals;
-        if (submit.originalsBytes() == 0) {
-            originals = getEmptyOriginals();
-        } else {
-            byte[] bytes = submit.delta();
-            int deltaBytes = bytes.length - submit.originalsBytes();
-            edit = submit.withDelta(Arrays.copyOf(bytes, deltaBytes));
-            originals = context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
-                    ? new Originals(Arrays.copyOfRange(bytes, deltaBytes, bytes.length), session.findFirstReadableSeq())
-                    : Originals.NONE;
-        }
-        if (!session.isEnabled(Feature.PROVISIONAL_ORIGINALS)
-                && session.isEnabled(Feature.CONFLICT_CHECKS)
-                && (announcer.expectsOriginal(submit, context.loop().getNanoTime())
-                        || (!session.sendsAnnouncements()
-                                && Announcement.mayContainUndo(edit.delta(), edit.continuation())))
-                && !Announcement.isPrefixOf(originals)) {
-            originals = Announcement.addTo(originals);
-        }
-        return subscription.submitEdit(session.getConnectionId(), user, clientId, edit, originals, authorName);
+        byte[] bytes = submit.delta();
+        int declarationStart = bytes.length - submit.declarationBytes();
+        int originalsStart = declarationStart - submit.originalsBytes();
+        return subscription.submitEdit(
+                session.getConnectionId(),
+                user,
+                clientId,
+                originalsStart == bytes.length ? submit : submit.withDelta(Arrays.copyOf(bytes, originalsStart)),
+                submit.originalsBytes() > 0 && context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
+                        ? new Originals(
+                                Arrays.copyOfRange(bytes, originalsStart, declarationStart),
+                                session.findFirstReadableSeq())
+                        : getEmptyOriginals(),
+                authorName,
+                submit.declarationBytes() > 0 && context.clusterLevel().isEnabled(Feature.DECLARATIONS)
+                        ? Arrays.copyOfRange(bytes, declarationStart, bytes.length)
+                        : GatewayMessage.Submit.NO_DECLARATION);
     }
 
     /** Verifies the resume token only once. A version that the user could read on this connection is no secret later. */
@@ -197,12 +193,19 @@ final class EditForwarder {
         return emptyOriginals;
     }
 
-    private static void requireValidSize(int totalBytes, int originalsBytes) {
+    private static void requireValidSize(int totalBytes, ClientMessage.Submit submit) {
+        int originalsBytes = submit.originalsBytes();
         if (originalsBytes > Math.min(totalBytes, Limits.MAX_ORIGINALS_BYTES)) {
             throw new MalformedDataException("originalsBytes=%d exceeds totalBytes=%d or the limit of %d"
                     .formatted(originalsBytes, totalBytes, Limits.MAX_ORIGINALS_BYTES));
         }
-        int deltaBytes = totalBytes - originalsBytes;
+        int declarationBytes = submit.declarationBytes();
+        if (declarationBytes > Math.min(totalBytes - originalsBytes, Limits.MAX_DECLARATION_BYTES)) {
+            throw new MalformedDataException(
+                    "declarationBytes=%d exceeds the remainder of totalBytes=%d or the limit of %d"
+                            .formatted(declarationBytes, totalBytes, Limits.MAX_DECLARATION_BYTES));
+        }
+        int deltaBytes = totalBytes - originalsBytes - declarationBytes;
         if (deltaBytes > Limits.MAX_EDIT_BYTES) {
             throw new RefusalException(
                     ErrorCode.EDIT_TOO_LARGE,

@@ -50,6 +50,7 @@ public sealed interface ClientMessage extends TypedMessage {
                 readSafeInteger(fields),
                 fields.readBytes(),
                 fields.hasRemaining() && fields.readBoolean(),
+                fields.hasRemaining() ? fields.readVarint32() : 0,
                 fields.hasRemaining() ? fields.readVarint32() : 0);
     }
 
@@ -132,9 +133,17 @@ public sealed interface ClientMessage extends TypedMessage {
     /**
      * One edit. The inserts of a {@code continuation} precede logged inserts at the same index.
      *
-     * @param originalsBytes how many of the last bytes of {@code delta} are originals instead
+     * @param delta the encoded delta, followed by {@code originalsBytes} of originals and {@code declarationBytes} of a
+     *     declaration
      */
-    record Submit(long clientSeq, long baseSeq, long attempt, byte[] delta, boolean continuation, int originalsBytes)
+    record Submit(
+            long clientSeq,
+            long baseSeq,
+            long attempt,
+            byte[] delta,
+            boolean continuation,
+            int originalsBytes,
+            int declarationBytes)
             implements ClientMessage {
         public static final int TYPE = 2;
 
@@ -146,8 +155,13 @@ public sealed interface ClientMessage extends TypedMessage {
             this(clientSeq, baseSeq, attempt, delta, continuation, 0);
         }
 
+        public Submit(
+                long clientSeq, long baseSeq, long attempt, byte[] delta, boolean continuation, int originalsBytes) {
+            this(clientSeq, baseSeq, attempt, delta, continuation, originalsBytes, 0);
+        }
+
         public Submit withDelta(byte[] newDelta) {
-            return new Submit(clientSeq, baseSeq, attempt, newDelta, continuation, originalsBytes);
+            return new Submit(clientSeq, baseSeq, attempt, newDelta, continuation, originalsBytes, declarationBytes);
         }
 
         @Override
@@ -162,8 +176,11 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
-            if (originalsBytes > 0) {
+            if (originalsBytes > 0 || declarationBytes > 0) {
                 writer.writeVarint(originalsBytes);
+            }
+            if (declarationBytes > 0) {
+                writer.writeVarint(declarationBytes);
             }
         }
     }

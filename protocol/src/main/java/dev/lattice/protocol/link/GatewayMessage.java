@@ -33,7 +33,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readBytes(),
                         fields.hasRemaining() && fields.readBoolean(),
                         Originals.readAppended(fields),
-                        Author.readAppendedName(fields));
+                        Author.readAppendedName(fields),
+                        fields.hasRemaining() ? fields.readBytes() : Submit.NO_DECLARATION);
             case Goodbye.TYPE -> new Goodbye();
             case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
@@ -174,9 +175,11 @@ public sealed interface GatewayMessage extends TypedMessage {
             byte[] delta,
             boolean continuation,
             Originals originals,
-            String authorName)
+            String authorName,
+            byte[] declaration)
             implements GatewayMessage {
         public static final int TYPE = 4;
+        public static final byte[] NO_DECLARATION = {};
 
         public Submit(
                 int subscriptionId,
@@ -200,7 +203,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                     delta,
                     continuation,
                     originals,
-                    "");
+                    "",
+                    NO_DECLARATION);
         }
 
         @Override
@@ -219,7 +223,9 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
-            if (authorName.isEmpty()) {
+            if (declaration.length > 0) {
+                originals.writeField(writer).writeString(authorName).writeBytes(declaration);
+            } else if (authorName.isEmpty()) {
                 originals.writeForOwner(writer);
             } else {
                 originals.writeField(writer).writeString(authorName);
