@@ -17,6 +17,7 @@
     <module>coordination</module>
     <module>store</module>
     <module>history</module>
+    <module>conflict</module>
     <module>sequencer</module>
     <module>gateway</module>
     <module>client</module>
@@ -70,6 +71,11 @@
       <dependency>
         <groupId>dev.lattice</groupId>
         <artifactId>lattice-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lattice</groupId>
+        <artifactId>lattice-conflict</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,6 @@
 package dev.lattice.history;
 
+import dev.lattice.ot.WordBoundaries;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,6 +2,7 @@ package dev.lattice.history;
 
 import static dev.lattice.history.ChangeList.NO_AUTHOR;
 
+import dev.lattice.ot.WordBoundaries;
 import java.util.List;
 
 /** Who changed which words of two versions. The untouched rest of a changed word is credited to an edit of that word. */

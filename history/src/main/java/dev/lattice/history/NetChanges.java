@@ -3,6 +3,7 @@ package dev.lattice.history;
 import static dev.lattice.history.ChangeList.NO_AUTHOR;
 
 import dev.lattice.history.WordEditors.Separation;
+import dev.lattice.ot.WordBoundaries;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.lattice.history;
 
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.lattice.history;
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.DiffAlgorithmListener;
 import com.github.difflib.algorithm.myers.MyersDiff;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.BitSet;

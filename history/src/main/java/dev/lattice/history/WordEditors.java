@@ -2,6 +2,7 @@ package dev.lattice.history;
 
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.store.BufferedDocument;
 import org.agrona.collections.Long2ObjectHashMap;

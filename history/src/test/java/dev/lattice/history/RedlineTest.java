@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.protocol.history.Passage;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,9 +1,9 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.history.WordBoundaries;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 

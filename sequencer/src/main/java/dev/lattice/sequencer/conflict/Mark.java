@@ -1,6 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.history.WordBoundaries;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;

@@ -1,7 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.history.WordBoundaries;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.store.CutPassage;

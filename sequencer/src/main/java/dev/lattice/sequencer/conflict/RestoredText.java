@@ -1,6 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.history.WordBoundaries;
+import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
 import dev.lattice.store.CutPassage;

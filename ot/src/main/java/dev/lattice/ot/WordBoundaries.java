@@ -1,11 +1,19 @@
-package dev.lattice.history;
+package dev.lattice.ot;
 
 /**
- * Where a redline or a conflict may begin or end a change. A word is a run of letters and digits, with inner punctuation as in {@code
- * 1,000.50} and {@code Buyer's}. Any other character, including an ideograph, is a word by itself. Unlike a {@code
+ * The one definition of a word, for redlines, conflicts and the editor's comparisons; see test-vectors/words.json. A word is a run of
+ * letters and digits, with inner punctuation as in {@code 1,000.50} and {@code Buyer's}, or a number in groups, as in {@code 1 000 000}
+ * and {@code 2027-03-15}. Any other character, including an ideograph that is no numeral, is a word by itself. Unlike a {@code
  * BreakIterator}, this answers for any index in constant time.
  */
 public final class WordBoundaries {
+    /** {@link #isBoundary} reads at most this many UTF-16 code units on each side. */
+    public static final int CONTEXT_LENGTH = 5;
+
+    private static final String DIGIT_SEPARATORS = "-/:";
+    private static final String GROUP_SPACES = " \u00A0\u2009\u202F";
+    private static final int GROUP_LENGTH = 3;
+    private static final String IDEOGRAPHIC_NUMERALS = "〇零一二三四五六七八九十百千万萬亿億两兩";
     private static final String INNER_PUNCTUATION = ".,'’";
     private static final int ZERO_WIDTH_JOINER = 0x200D;
 
@@ -34,8 +42,23 @@ public final class WordBoundaries {
         return (unit >= 'a' && unit <= 'z') || (unit >= 'A' && unit <= 'Z');
     }
 
+    private static boolean isDigit(CharSequence text, int index) {
+        return index >= 0 && index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
+    }
+
     private static boolean isInnerPunctuation(CharSequence text, int index) {
-        return INNER_PUNCTUATION.indexOf(text.charAt(index)) >= 0
+        char unit = text.charAt(index);
+        if (isDigit(text, index - 1) && isDigit(text, index + 1)) {
+            if (DIGIT_SEPARATORS.indexOf(unit) >= 0) {
+                return true;
+            }
+            if (GROUP_SPACES.indexOf(unit) >= 0) {
+                return isDigit(text, index + 2)
+                        && isDigit(text, index + GROUP_LENGTH)
+                        && !isDigit(text, index + GROUP_LENGTH + 1);
+            }
+        }
+        return INNER_PUNCTUATION.indexOf(unit) >= 0
                 && index > 0
                 && index + 1 < text.length()
                 && isWordPart(Character.codePointBefore(text, index))
@@ -46,7 +69,8 @@ public final class WordBoundaries {
         boolean isFlagHalf = codePoint >= 0x1F1E6 && codePoint <= 0x1F1FF;
         return (Character.isLetterOrDigit(codePoint) && !Character.isIdeographic(codePoint))
                 || isExtension(codePoint)
-                || isFlagHalf;
+                || isFlagHalf
+                || IDEOGRAPHIC_NUMERALS.indexOf(codePoint) >= 0;
     }
 
     /** Returns whether {@code codePoint} modifies the character before it. */

@@ -1,0 +1,48 @@
+package dev.lattice.conflict;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Original;
+import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry, and what was logged beside it.
+ *
+ * @param declaration a result of {@link Declaration#toLogged}. Null means that the author saw every earlier entry, and cannot
+ *     declare sources
+ * @param originals they declare this edit and earlier ones of its user again, for a client below feature level 5
+ * @param originalsReadableSeq the earliest version that the reporter of {@code originals} may read
+ */
+public record LoggedEdit(
+        long seq,
+        String user,
+        String clientId,
+        long clientSeq,
+        long timeMillis,
+        Delta delta,
+        @Nullable Declaration declaration,
+        List<Original> originals,
+        long originalsReadableSeq) {
+
+    public static LoggedEdit fromEntry(long seq, Entry entry, @Nullable Declaration declaration) {
+        return new LoggedEdit(
+                seq,
+                entry.user(),
+                entry.clientId(),
+                entry.clientSeq(),
+                entry.timeMillis(),
+                DeltaCodec.decode(entry.delta()),
+                declaration,
+                List.of(),
+                Originals.NO_READABLE_SEQ);
+    }
+
+    public LoggedEdit withOriginals(List<Original> newOriginals, long readableSeq) {
+        return new LoggedEdit(
+                seq, user, clientId, clientSeq, timeMillis, delta, declaration, newOriginals, readableSeq);
+    }
+}

@@ -1,0 +1,158 @@
+package dev.lattice.protocol;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.DeclarationCodec;
+import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the author of an edit saw, and where its text came from. See docs/protocol.md#declarations.
+ *
+ * <p>The edit's <em>screen</em> is version {@code screenSeq}, followed by the earlier edits of its client that this version lacks.
+ *
+ * @param seenSeq the last entry to which the author can have reacted, at most {@code screenSeq}
+ * @param outline the edit as it applied to its screen, encoded by {@link OutlineCodec}. Null if that is the delta beside this declaration
+ * @param isOpaque whether the client cannot declare sources, so that a deletion may be a part of a move
+ * @param isContinuation the edit's flag of that name. Only the owner sets it
+ * @param firstReadableSeq 0 if the author may read every version that is named here. Only the owner sets it
+ */
+public record Declaration(
+        long screenSeq,
+        long seenSeq,
+        byte @Nullable [] outline,
+        boolean isOpaque,
+        boolean isContinuation,
+        long firstReadableSeq,
+        References references) {
+
+    /**
+     * Consecutive characters. If {@code clientSeq} is 0, they start at {@code index} of version {@code seq}. Otherwise they start
+     * at offset {@code index} of the text that edit {@code clientSeq} inserts, which is logged after version {@code seq}.
+     *
+     * @param clientId the client of that edit if it is another one of the same user, and otherwise empty
+     */
+    public record Address(long seq, long clientSeq, String clientId, int index, int length) {
+        public static Address inVersion(long seq, int index, int length) {
+            return new Address(seq, 0, "", index, length);
+        }
+    }
+
+    /**
+     * The origin of the inserted text from {@code insertOffset}, which counts through all inserts of the edit.
+     *
+     * @param isCopy whether the author meant to leave the original in the document
+     */
+    public record Source(int insertOffset, boolean isCopy, Address address) {}
+
+    /** Characters of the screen before the edit. */
+    public record Range(int index, int length) {}
+
+    /**
+     * Accepts what remains of a conflict, as far as it was known in version {@code marksSeq}.
+     *
+     * @param range has length 0 if only {@code conflictId} names the characters
+     */
+    public record Dismissal(long conflictId, long marksSeq, Range range) {}
+
+    /**
+     * The characters that an edit names apart from those that it changes.
+     *
+     * @param sources in ascending order, without overlaps
+     * @param lostRemovals what an undo or redo would delete if others had not
+     * @param lostFormats what an undo or redo would format if others had not deleted it
+     * @param lostNeighbor the character before the caret that another client has deleted since {@code seenSeq}
+     * @param markedRanges what the client itself has found to be in conflict
+     */
+    public record References(
+            List<Source> sources,
+            List<Address> lostRemovals,
+            List<Address> lostFormats,
+            @Nullable Address lostNeighbor,
+            List<Dismissal> dismissals,
+            List<Range> markedRanges) {
+        public static final References NONE =
+                new References(List.of(), List.of(), List.of(), null, List.of(), List.of());
+
+        public static References fromSources(List<Source> sources) {
+            return new References(sources, List.of(), List.of(), null, List.of(), List.of());
+        }
+
+        public static References fromDismissals(List<Dismissal> dismissals) {
+            return new References(List.of(), List.of(), List.of(), null, dismissals, List.of());
+        }
+
+        public boolean isEmpty() {
+            return this == NONE || equals(NONE);
+        }
+    }
+
+    /** Declares an edit that names no other characters. */
+    public static Declaration createPlain(long screenSeq, long seenSeq, byte @Nullable [] outline) {
+        return new Declaration(screenSeq, seenSeq, outline, false, false, 0, References.NONE);
+    }
+
+    /** Declares an edit that came without a declaration: over HTTP, as a restore, or from a client below feature level 5. */
+    public static Declaration derive(long baseSeq, long seenSeq) {
+        return new Declaration(baseSeq, seenSeq, null, true, false, 0, References.NONE);
+    }
+
+    /** Throws {@link dev.lattice.protocol.codec.MalformedDataException}. The outline is not validated. */
+    public static Declaration decode(byte[] encoded) {
+        return DeclarationCodec.decode(encoded);
+    }
+
+    public byte[] encode() {
+        return DeclarationCodec.encode(this);
+    }
+
+    public Declaration withReferences(References newReferences) {
+        return new Declaration(screenSeq, seenSeq, outline, isOpaque, isContinuation, firstReadableSeq, newReferences);
+    }
+
+    /**
+     * Returns the form that belongs beside the entry {@code logged}, given that this one came beside {@code submitted}.
+     *
+     * @param readableSeq the earliest version that the author has shown it may read
+     */
+    public Declaration toLogged(Delta submitted, Delta logged, boolean continuation, long readableSeq) {
+        byte[] loggedOutline = outline;
+        if (loggedOutline == null && !submitted.equals(logged)) {
+            loggedOutline = OutlineCodec.encode(submitted);
+            if (loggedOutline.length > Limits.MAX_ORIGINALS_BYTES) {
+                loggedOutline = OutlineCodec.encode(OutlineCodec.removeFormatChanges(submitted));
+            }
+        }
+        long limitSeq = readableSeq > getOldestSeq() ? readableSeq : 0;
+        return new Declaration(screenSeq, seenSeq, loggedOutline, isOpaque, continuation, limitSeq, references);
+    }
+
+    /** Returns the earliest version that this declaration names, apart from those of its dismissals. */
+    public long getOldestSeq() {
+        long oldestSeq = seenSeq;
+        if (references == References.NONE) {
+            return oldestSeq;
+        }
+        for (Source source : references.sources()) {
+            oldestSeq = Math.min(oldestSeq, source.address().seq());
+        }
+        for (List<Address> addresses : List.of(references.lostRemovals(), references.lostFormats())) {
+            for (Address address : addresses) {
+                oldestSeq = Math.min(oldestSeq, address.seq());
+            }
+        }
+        Address lostNeighbor = references.lostNeighbor();
+        return lostNeighbor == null ? oldestSeq : Math.min(oldestSeq, lostNeighbor.seq());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Declaration declaration && Arrays.equals(encode(), declaration.encode());
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(encode());
+    }
+}
