@@ -44,7 +44,7 @@ export function recordTyping(
   const random = new RandomEdits(1);
   const typists = Array.from({ length: typistCount }, (_, index) => ({
     user: `user-${index}`,
-    clientId: createRandomId(),
+    clientId: createRandomId(nodePlatform),
     clientSeq: 0,
     cursor: Math.floor(((index + 0.5) * length) / typistCount),
   }));

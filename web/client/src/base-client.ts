@@ -56,7 +56,7 @@ export class BaseClient implements Client {
 
   request(path: string, options: RequestOptions = {}): Promise<Response> {
     const signal = options.signal ? AbortSignal.any([this.#closure.signal, options.signal]) : this.#closure.signal;
-    return sendRequest(this.#settings, path, { ...options, signal });
+    return sendRequest(this.#platform, this.#settings, path, { ...options, signal });
   }
 
   async requestJson<Body>(path: string, options?: RequestOptions): Promise<Body> {

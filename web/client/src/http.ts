@@ -1,8 +1,9 @@
 import { describeFetchFailure, LatticeError, wrapError } from "./errors.js";
+import type { Runtime } from "./platform/runtime.js";
 import { requireArgument, type Settings } from "./settings.js";
 import type { RequestOptions } from "./types.js";
 import { Deferred } from "./util/deferred.js";
-import { getBackoffMillis, shuffleItems } from "./util/random.js";
+import { createRandomId, getBackoffMillis, shuffleItems } from "./util/random.js";
 import { Timer } from "./util/timer.js";
 
 const IDEMPOTENT_METHODS = ["GET", "HEAD", "PUT", "DELETE"];
@@ -18,6 +19,7 @@ const PROBE_INTERVAL_MILLIS = 2000;
 const MIN_BYTES_PER_MILLISECOND = 3;
 /** The transfers of failed attempts extend the client's timeout by at most this. */
 const MAX_TIMEOUT_EXTENSION_MILLIS = 120_000;
+const IDEMPOTENCY_KEY_LENGTH = 22;
 const UNKNOWN_OUTCOME_MESSAGE = "An earlier attempt may have taken effect, and the last one was refused";
 
 /** `fetch` reports no progress of an upload. For `maxMillis`, an answer from `probeUrl` counts as progress instead. */
@@ -47,18 +49,19 @@ type AttemptSender = (signal: AbortSignal, slowUpload: SlowUpload | null) => Pro
  * until the client's timeout, which does not run while a body makes progress.
  */
 export async function sendRequest(
+  runtime: Runtime,
   settings: Settings,
   path: string,
   { method = "GET", body, signal, idempotent, firstUrlIndex }: RoutedRequestOptions & { signal: AbortSignal },
 ): Promise<Response> {
   requireArgument(path.startsWith("/"), `path must start with "/", got ${JSON.stringify(path)}`);
-  const urls = firstUrlIndex === undefined ? shuffleItems(settings.urls) : settings.urls;
-  let deadlineMillis = performance.now() + settings.timeoutMillis;
+  const urls = firstUrlIndex === undefined ? shuffleItems(runtime, settings.urls) : settings.urls;
+  let deadlineMillis = runtime.getTimeMillis() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
   const uploadMillis = (json?.length ?? 0) / MIN_BYTES_PER_MILLISECOND;
   let maxDeadlineMillis = deadlineMillis + MAX_TIMEOUT_EXTENSION_MILLIS;
-  const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : createRandomId(runtime, IDEMPOTENCY_KEY_LENGTH);
   let isOutcomeUnknown = false;
   // A slow upload can outlast both the timeout and its token, and gets one more attempt.
   let hasRestartedTimeout = false;
@@ -66,7 +69,7 @@ export async function sendRequest(
   for (let failureCount = 0; ; failureCount++) {
     const gatewayUrl = urls[((firstUrlIndex ?? 0) + failureCount) % urls.length]!;
     const url = gatewayUrl + path;
-    const headers = await createHeaders(settings, deadlineMillis - performance.now(), signal).catch(
+    const headers = await createHeaders(runtime, settings, deadlineMillis - runtime.getTimeMillis(), signal).catch(
       (error: unknown) => {
         throw isOutcomeUnknown && !signal.aborted ? wrapError(error, "unavailable", UNKNOWN_OUTCOME_MESSAGE) : error;
       },
@@ -74,20 +77,20 @@ export async function sendRequest(
     if (json !== undefined) headers.set("content-type", "application/json");
     if (idempotencyKey !== null) headers.set("idempotency-key", idempotencyKey);
     const timeoutMillis = Math.min(
-      deadlineMillis - performance.now(),
+      deadlineMillis - runtime.getTimeMillis(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS * 2 ** Math.floor(timeoutCount / TIMEOUTS_PER_DOUBLING) : Infinity,
     );
     const sendAttempt: AttemptSender = (attemptSignal, slowUpload) =>
-      fetchResponse(url, { method, headers, body: json }, attemptSignal, timeoutMillis, slowUpload);
+      fetchResponse(runtime, url, { method, headers, body: json }, attemptSignal, timeoutMillis, slowUpload);
     // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
     const expectsSlowUpload = json !== undefined && (!isIdempotent || timeoutCount > 0);
     const slowUpload = expectsSlowUpload ? { probeUrl: `${gatewayUrl}/healthz`, maxMillis: uploadMillis } : null;
-    const startMillis = performance.now();
+    const startMillis = runtime.getTimeMillis();
     const { result, transferMillis, isFromApi, hasTimedOut } = await (isIdempotent && slowUpload
-      ? sendHedgedAttempt(sendAttempt, signal, slowUpload)
+      ? sendHedgedAttempt(runtime, sendAttempt, signal, slowUpload)
       : sendAttempt(signal, slowUpload));
     const wasUploadSlow =
-      slowUpload !== null && !hasTimedOut && performance.now() - startMillis - transferMillis > timeoutMillis;
+      slowUpload !== null && !hasTimedOut && runtime.getTimeMillis() - startMillis - transferMillis > timeoutMillis;
     if (hasTimedOut) timeoutCount++;
     if (result instanceof Response && result.ok) {
       if (isFromApi || !path.startsWith("/v1/")) return result;
@@ -102,20 +105,20 @@ export async function sendRequest(
     const renewsToken = error.code === "token_expired" && settings.canRefreshToken && !hasRestartedTimeout;
     if (renewsToken || (wasUploadSlow && !hasRestartedTimeout)) {
       hasRestartedTimeout = true;
-      deadlineMillis = performance.now() + settings.timeoutMillis;
+      deadlineMillis = runtime.getTimeMillis() + settings.timeoutMillis;
       maxDeadlineMillis = Math.max(maxDeadlineMillis, deadlineMillis);
     }
     const isRetryable = renewsToken || !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);
     const retryAfterSeconds = result instanceof Response ? Number(result.headers.get("retry-after")) || 0 : 0;
-    const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(failureCount);
-    if (!isIdempotent || !isRetryable || performance.now() + delayMillis >= deadlineMillis) {
+    const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(runtime, failureCount);
+    if (!isIdempotent || !isRetryable || runtime.getTimeMillis() + delayMillis >= deadlineMillis) {
       if (isOutcomeUnknown && result instanceof Response && ATTEMPT_SPECIFIC_STATUSES.includes(result.status)) {
         throw wrapError(error, "unavailable", UNKNOWN_OUTCOME_MESSAGE);
       }
       throw error;
     }
     isOutcomeUnknown ||= idempotencyKey !== null && !(result instanceof Response && result.status < 500);
-    await waitForDelay(delayMillis, signal);
+    await waitForDelay(runtime, delayMillis, signal);
   }
 }
 
@@ -124,6 +127,7 @@ export async function sendRequest(
  * doubling intervals until its response starts, and a definite answer to such a hedged request ends the attempt.
  */
 async function sendHedgedAttempt(
+  runtime: Runtime,
   sendAttempt: AttemptSender,
   callSignal: AbortSignal,
   slowUpload: SlowUpload,
@@ -134,7 +138,7 @@ async function sendHedgedAttempt(
   const hedgeSignal = AbortSignal.any([signal, uploadEnd.signal]);
   const sendHedgedRequests = async () => {
     for (let delayMillis = ATTEMPT_TIMEOUT_MILLIS + PROBE_INTERVAL_MILLIS; ; delayMillis *= 2) {
-      await waitForDelay(delayMillis, hedgeSignal);
+      await waitForDelay(runtime, delayMillis, hedgeSignal);
       const attempt = await sendAttempt(hedgeSignal, null);
       const { result } = attempt;
       if (result instanceof Response && result.status < 500 && !ATTEMPT_SPECIFIC_STATUSES.includes(result.status))
@@ -150,8 +154,13 @@ async function sendHedgedAttempt(
   return Promise.race([upload, sendHedgedRequests().catch(() => upload)]).finally(() => completion.abort());
 }
 
-async function createHeaders(settings: Settings, timeoutMillis: number, signal: AbortSignal): Promise<Headers> {
-  const token = await waitForResult(settings.getToken(), timeoutMillis, signal);
+async function createHeaders(
+  runtime: Runtime,
+  settings: Settings,
+  timeoutMillis: number,
+  signal: AbortSignal,
+): Promise<Headers> {
+  const token = await waitForResult(runtime, settings.getToken(), timeoutMillis, signal);
   if (token === null) {
     throw new LatticeError(
       "token_unavailable",
@@ -167,13 +176,14 @@ async function createHeaders(settings: Settings, timeoutMillis: number, signal: 
 
 /** Resolves with null after `timeoutMillis`, and throws as soon as `signal` aborts. */
 async function waitForResult<Result>(
+  runtime: Runtime,
   promise: Promise<Result>,
   timeoutMillis: number,
   signal: AbortSignal,
 ): Promise<Result | null> {
   const interruption = new Deferred<null>();
   const interruptWait = () => interruption.resolve(null);
-  const timer = new Timer(interruptWait);
+  const timer = new Timer(runtime, interruptWait);
   timer.setDelay(signal.aborted ? 0 : timeoutMillis);
   signal.addEventListener("abort", interruptWait);
   return Promise.race([promise, interruption.promise]).finally(() => {
@@ -189,13 +199,14 @@ function throwIfAborted({ aborted, reason }: { aborted: boolean; reason: unknown
 
 /** Calls `onAnswer` for each answer of the gateway, until `signal` aborts. */
 async function probeGateway(
+  runtime: Runtime,
   { probeUrl, maxMillis }: SlowUpload,
   signal: AbortSignal,
   onAnswer: () => void,
 ): Promise<void> {
-  const endMillis = performance.now() + maxMillis;
-  while (performance.now() + PROBE_INTERVAL_MILLIS < endMillis) {
-    await waitForDelay(PROBE_INTERVAL_MILLIS, signal);
+  const endMillis = runtime.getTimeMillis() + maxMillis;
+  while (runtime.getTimeMillis() + PROBE_INTERVAL_MILLIS < endMillis) {
+    await waitForDelay(runtime, PROBE_INTERVAL_MILLIS, signal);
     const response = await fetch(probeUrl, {
       method: "HEAD",
       mode: "no-cors",
@@ -206,12 +217,13 @@ async function probeGateway(
   }
 }
 
-function waitForDelay(delayMillis: number, signal: AbortSignal): Promise<null> {
-  return waitForResult(new Promise<never>(() => undefined), delayMillis, signal);
+function waitForDelay(runtime: Runtime, delayMillis: number, signal: AbortSignal): Promise<null> {
+  return waitForResult(runtime, new Promise<never>(() => undefined), delayMillis, signal);
 }
 
 /** `timeoutMillis` bounds the wait for the headers, and for each part of the body. Throws if `signal` aborts. */
 async function fetchResponse(
+  runtime: Runtime,
   url: string,
   request: RequestInit,
   signal: AbortSignal,
@@ -219,18 +231,18 @@ async function fetchResponse(
   slowUpload: SlowUpload | null,
 ): Promise<Attempt> {
   const timeout = new AbortController();
-  const timer = new Timer(() => timeout.abort(new Error("timed out")));
+  const timer = new Timer(runtime, () => timeout.abort(new Error("timed out")));
   timer.setDelay(timeoutMillis);
   const uploadEnd = new AbortController();
   if (slowUpload)
-    probeGateway(slowUpload, uploadEnd.signal, () => timer.setDelay(timeoutMillis)).catch(() => undefined);
+    probeGateway(runtime, slowUpload, uploadEnd.signal, () => timer.setDelay(timeoutMillis)).catch(() => undefined);
   let transferMillis = 0;
   try {
     const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) }).finally(() =>
       uploadEnd.abort(),
     );
     slowUpload?.handleEnd?.();
-    const startMillis = performance.now();
+    const startMillis = runtime.getTimeMillis();
     const reader = response.body?.getReader();
     const parts: Uint8Array<ArrayBuffer>[] = [];
     while (reader !== undefined) {
@@ -238,7 +250,7 @@ async function fetchResponse(
       const { done, value } = await reader.read();
       if (done) break;
       parts.push(value);
-      transferMillis = performance.now() - startMillis;
+      transferMillis = runtime.getTimeMillis() - startMillis;
     }
     const result = new Response(parts.length > 0 ? new Blob(parts) : null, response);
     return { result, transferMillis, isFromApi: isApiResponse(response) };

@@ -19,7 +19,29 @@ export interface OpenOptions {
   undoDepth?: number;
   /** Whether to track the other participants. Default: true. */
   presence?: boolean;
+  /**
+   * The clock that groups keys into runs and undo steps, and decides which changes the user has had time to see. No
+   * timeout depends on it, so a test can stop it. Default: `performance.now()`.
+   */
+  getEditingTimeMillis?: () => number;
 }
+
+/** Where a part of an edit's inserted text comes from. Conflicts and credits follow that text. */
+export interface EditSource {
+  /** A result of `captureSource`. One that is malformed, or from another document or generation, is ignored. */
+  readonly capture: string;
+  /** Where the part starts among all code units that the edit inserts. Default: 0. */
+  readonly insertOffset?: number;
+  /** Where the part starts in the captured text. Default: 0. */
+  readonly captureOffset?: number;
+  /** Default: as far as both texts reach. */
+  readonly length?: number;
+  /** False (default) for a drag, or the first paste after a cut. True for any other paste. */
+  readonly isCopy?: boolean;
+}
+
+/** A change that an editor has not displayed. Pass the `Change` itself, unless it had to be transformed or composed. */
+export type UndisplayedChange = Pick<Change, "delta"> & Partial<Pick<Change, "user">>;
 
 export interface SubmitOptions {
   /**
@@ -37,9 +59,11 @@ export interface SubmitOptions {
   insertsFirst?: boolean;
   /**
    * For an editor that has transformed the edit past changes that it had not yet displayed: the edit as the user made
-   * it, and those changes in order. They are then checked for conflicts too.
+   * it, and those changes in order. They are then checked for conflicts too. Submit the edit even if it has become empty.
    */
-  rebased?: { readonly original: DeltaLike; readonly changes: readonly Pick<Change, "delta" | "user">[] };
+  rebased?: { readonly original: DeltaLike; readonly changes: readonly UndisplayedChange[] };
+  /** For a paste or a drag of this document's own text. Parts must not overlap. */
+  source?: EditSource | readonly EditSource[];
 }
 
 export type DocumentStatus = "saved" | "saving" | "offline" | "error";
@@ -186,6 +210,18 @@ export interface LatticeDocument {
    * same lines. The repair is a further edit of this copy, and part of the remote edit's `change`.
    */
   enableLineFormatRepair(): void;
+  /**
+   * Returns an ASCII string that identifies the characters in `[start, end)`, for `SubmitOptions.source` in any copy of
+   * this document. It holds neither text nor credentials. Call it before the edit that cuts or drags them.
+   *
+   * @param undisplayedChanges if given, the indexes apply to the content before these changes
+   */
+  captureSource(start: number, end: number, undisplayedChanges?: readonly UndisplayedChange[]): string;
+  /**
+   * For an editor that displays changes later than their event: the screen now has every entry up to `seq`. After the
+   * first call, only these calls count an entry as displayed.
+   */
+  setDisplayedSeq(seq: number): void;
   /** Resolves when all edits made so far are saved. Rejects if one is refused, or if the document stops first. */
   waitUntilSaved(): Promise<void>;
   /** Returns the edits that are not known to be saved, in order. */
@@ -212,6 +248,8 @@ export interface LatticeDocument {
    * @throws LatticeError if `submit` would refuse the edit
    */
   resolveConflict(id: string, wordingIndex?: number): Delta | null;
+  /** Ends several conflicts for everyone by one log entry, and changes no text. It ignores those that are no longer open. */
+  keepConflicts(ids: readonly string[]): void;
 
   /** Publishes this user's selection, which then follows edits. Others list this client after its first call or edit. */
   setSelection(anchor: number, head?: number): void;

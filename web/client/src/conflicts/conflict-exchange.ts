@@ -26,8 +26,8 @@ export class ConflictExchange {
   readonly #state: SyncState;
   readonly #onChanges: (changes: MarkChanges) => void;
   readonly #onMarkSettled: () => void;
-  readonly #timer = new Timer(() => void this.#runRequests());
-  readonly #hedgeTimer = new Timer(() => this.#sendHedgedMark());
+  readonly #timer: Timer;
+  readonly #hedgeTimer: Timer;
   readonly #closure = new AbortController();
   /** For each ID, the mark to store, or null to dismiss it. */
   readonly #writes = new Map<string, Mark | null>();
@@ -48,6 +48,8 @@ export class ConflictExchange {
     onChanges: (changes: MarkChanges) => void,
     onMarkSettled: () => void,
   ) {
+    this.#timer = new Timer(state.runtime, () => void this.#runRequests());
+    this.#hedgeTimer = new Timer(state.runtime, () => this.#sendHedgedMark());
     this.#client = client;
     this.#path = `/v1/documents/${documentId}/conflicts`;
     this.#state = state;
@@ -114,7 +116,7 @@ export class ConflictExchange {
       delayMillis = RETRY_DELAY_MILLIS;
     }
     this.#isRunning = false;
-    this.#notBeforeMillis = performance.now() + delayMillis;
+    this.#notBeforeMillis = this.#state.runtime.getTimeMillis() + delayMillis;
     this.scheduleRequests();
   }
 

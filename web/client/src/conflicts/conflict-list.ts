@@ -3,6 +3,7 @@ import type { Edit } from "../delta/edit.js";
 import { getHunks, type Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import type { LocalCopy } from "../document/local-copy.js";
+import { systemRuntime } from "../platform/runtime.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { MessageOf } from "../protocol/server-messages.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
@@ -47,7 +48,7 @@ export class ConflictList {
   readonly #agreedRanges = new AgreedRanges();
   readonly #localIds = new Set<string>();
   readonly #ownChanges = new Map<string, OwnChange>();
-  readonly #ownChangeTimer = new Timer(() => this.#forgetOwnChanges());
+  readonly #ownChangeTimer = new Timer(systemRuntime, () => this.#forgetOwnChanges());
   /** The last edit in `#ownChanges`, or 0 once it is saved. */
   #ownChangeClientSeq = 0;
   /** These wait until the copy has reached their version. */

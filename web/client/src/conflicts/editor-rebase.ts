@@ -8,7 +8,7 @@ import { findFormattedRanges } from "./format-gaps.js";
 export function findUndisplayedOverlaps({ original, changes }: NonNullable<SubmitOptions["rebased"]>): Overlap[] {
   const own = Edit.fromOps(canonicalizeDelta(original));
   let overlaps: Overlap[] = [];
-  for (const { delta, user } of changes) {
+  for (const { delta, user = "" } of changes) {
     const other = Edit.fromOps(delta.ops);
     const [ownHunks, otherHunks] = [getHunks(own), getHunks(other)];
     const formattedRanges = findFormattedRanges(other).filter(({ isInline }) => isInline);

@@ -2,6 +2,7 @@ import type { Edit, RangeReader } from "../delta/edit.js";
 import { getHunks, type Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import { isOneWord } from "../delta/words.js";
+import { systemRuntime } from "../platform/runtime.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
 import type { Overlap } from "../types.js";
 import { Timer } from "../util/timer.js";
@@ -21,7 +22,7 @@ interface Junction extends Range {
 export class JunctionWatcher {
   readonly #readCopy: RangeReader;
   readonly #onFusedWord: (junction: Overlap) => void;
-  readonly #timer = new Timer(() => this.#settleJunctions());
+  readonly #timer = new Timer(systemRuntime, () => this.#settleJunctions());
   /** The latest one with each other user. */
   readonly #junctions = new Map<string, Junction>();
 

@@ -3,6 +3,7 @@ import { getHunks, transformIndex, transformRange, type Hunk, type Range } from 
 import { getRunText } from "../delta/runs.js";
 import { startsWithWord } from "../delta/words.js";
 import type { LocalCopy } from "../document/local-copy.js";
+import { systemRuntime } from "../platform/runtime.js";
 import type { Author } from "../protocol/authors.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
@@ -30,7 +31,7 @@ export class WordWatcher {
   readonly #copy: LocalCopy;
   readonly #listener: WatcherListener;
   readonly #junctions: JunctionWatcher;
-  readonly #timer = new Timer(() => this.#settleWords());
+  readonly #timer = new Timer(systemRuntime, () => this.#settleWords());
   /** When each nearby client last inserted text. A Backspace soon afterwards corrects its own typing. */
   readonly #typedAtMillis = new WeakMap<Author | WordWatcher, number>();
   /** Those whose event has not been emitted. */

@@ -1,4 +1,5 @@
 import { LatticeError } from "../errors.js";
+import type { Runtime } from "../platform/runtime.js";
 import { Deferred } from "../util/deferred.js";
 import { Timer } from "../util/timer.js";
 
@@ -12,10 +13,11 @@ export class InitialLoad {
   readonly #documentId: string;
   readonly #timeoutMillis: number;
   readonly #completion = new Deferred<void>();
-  readonly #timer = new Timer(() => this.#handleTimeout());
+  readonly #timer: Timer;
   #hasContent = false;
 
-  constructor(documentId: string, timeoutMillis: number) {
+  constructor(runtime: Runtime, documentId: string, timeoutMillis: number) {
+    this.#timer = new Timer(runtime, () => this.#handleTimeout());
     this.#documentId = documentId;
     this.#timeoutMillis = timeoutMillis;
     this.#timer.setDelay(timeoutMillis);

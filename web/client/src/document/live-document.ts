@@ -38,15 +38,15 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #onClose: () => void;
-  readonly #state = new SyncState();
-  readonly #copy = new LocalCopy(this.#state);
+  readonly #state: SyncState;
+  readonly #copy: LocalCopy;
   readonly #session: Session;
   readonly #conflicts: ConflictList;
   readonly #editor: LocalEditor;
   readonly #selection: SelectionPublisher;
   readonly #participants: ParticipantTracker | null;
   readonly #recordWriter: RecordWriter | null;
-  readonly #storeMonitor = new StoreMonitor((error) => this.#reportStorageError(error));
+  readonly #storeMonitor: StoreMonitor;
   #recovery: Recovery | null = null;
   #reconnectsAfterRecovery = false;
   #loading: InitialLoad | null = null;
@@ -65,6 +65,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   ) {
     super();
     const { presence = true } = options;
+    this.#state = new SyncState(platform);
+    this.#copy = new LocalCopy(this.#state);
+    this.#storeMonitor = new StoreMonitor(platform, (error) => this.#reportStorageError(error));
     this.#conflicts = new ConflictList(client, id, this.#state, this.#copy, {
       handleConflictsChange: () => this.emit("conflicts", undefined),
       handleUnsentMarksChange: () => void this.#recordWriter?.requestWrite(),
@@ -115,7 +118,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   /** Connects, and resolves when the content has arrived. Closes the document if that fails. */
   async load(): Promise<void> {
-    const loading = (this.#loading = new InitialLoad(this.id, this.#settings.timeoutMillis));
+    const loading = (this.#loading = new InitialLoad(this.#platform, this.id, this.#settings.timeoutMillis));
     try {
       this.#session.stream.connect();
       await loading.waitUntilLoaded();
@@ -204,6 +207,18 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   resolveConflict(id: string, wordingIndex?: number): Delta | null {
     return this.#editor.resolveConflict(id, wordingIndex);
+  }
+
+  keepConflicts(ids: readonly string[]): void {
+    for (const id of ids) this.resolveConflict(id);
+  }
+
+  captureSource(start: number, end: number): string {
+    return JSON.stringify([start, end]);
+  }
+
+  setDisplayedSeq(): void {
+    // Declarations will use it.
   }
 
   setSelection(anchor: number, head = anchor): void {

@@ -36,13 +36,14 @@ export class ParticipantTracker {
   readonly #state: SyncState;
   readonly #onChange: (hasNewParticipant: boolean) => void;
   readonly #participants = new Map<string, TrackedParticipant>();
-  readonly #expiryTimer = new Timer(() => this.#removeSilentParticipants());
+  readonly #expiryTimer: Timer;
   /** The authors of entries up to this seq may have left long ago. */
   #headSeqAtOpen = 0;
   #hasChanged = false;
   #hasNewParticipant = false;
 
   constructor(state: SyncState, onChange: (hasNewParticipant: boolean) => void) {
+    this.#expiryTimer = new Timer(state.runtime, () => this.#removeSilentParticipants());
     this.#state = state;
     this.#onChange = onChange;
     state.recentEntries.addReader(() => {

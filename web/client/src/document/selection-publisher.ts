@@ -16,7 +16,7 @@ const INTRODUCTION_INTERVAL_MILLIS = 2000;
 export class SelectionPublisher {
   readonly #state: SyncState;
   readonly #stream: Stream;
-  readonly #timer = new Timer(() => this.#sendSelection());
+  readonly #timer: Timer;
   /** Indexes into the local copy. */
   #selection: Selection | null = null;
   #sentAtMillis = -Infinity;
@@ -25,6 +25,7 @@ export class SelectionPublisher {
   #isReportApproximate = false;
 
   constructor(state: SyncState, stream: Stream) {
+    this.#timer = new Timer(state.runtime, () => this.#sendSelection());
     this.#state = state;
     this.#stream = stream;
   }
@@ -70,7 +71,8 @@ export class SelectionPublisher {
 
   requestIntroduction(): void {
     if (this.#state.receivesPresenceList) return;
-    const jitteredMillis = performance.now() + (Math.random() * INTRODUCTION_INTERVAL_MILLIS) / 2;
+    const jitteredMillis =
+      this.#state.runtime.getTimeMillis() + (this.#state.runtime.drawFraction() * INTRODUCTION_INTERVAL_MILLIS) / 2;
     this.#scheduleReport(Math.max(this.#sentAtMillis + INTRODUCTION_INTERVAL_MILLIS, jitteredMillis));
   }
 
@@ -90,7 +92,7 @@ export class SelectionPublisher {
     const { anchor, head } = this.#selection!;
     this.#stream.send(encodeSetPresence(state.seq, state.toStoredIndex(anchor), state.toStoredIndex(head)));
     this.#isReportApproximate = state.pendingEdits.length > 0;
-    this.#sentAtMillis = performance.now();
+    this.#sentAtMillis = this.#state.runtime.getTimeMillis();
     this.#dueAtMillis = Infinity;
     if (!state.receivesPresenceList) this.#scheduleReport(this.#sentAtMillis + KEEPALIVE_INTERVAL_MILLIS);
   }

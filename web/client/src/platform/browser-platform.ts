@@ -2,6 +2,7 @@ import { SUBPROTOCOL } from "../protocol/client-messages.js";
 import { IndexedDbStore } from "../storage/indexed-db-store.js";
 import { FallbackSocket } from "./fallback-socket.js";
 import type { Platform, Socket, SocketListener } from "./platform.js";
+import { systemRuntime } from "./runtime.js";
 
 /** Shorter than the least interval between a stream's attempts. */
 const STALLED_HANDSHAKE_MILLIS = 200;
@@ -40,6 +41,7 @@ function hasStalledHandshake(url: string): boolean {
 }
 
 export const browserPlatform: Platform = {
+  ...systemRuntime,
   openSocket: (url, listener, allowsFallback) =>
     allowsFallback
       ? new FallbackSocket(openWebSocket, url, listener, hasStalledHandshake(url))

@@ -2,6 +2,7 @@ import type { EncodedMessage } from "../protocol/client-messages.js";
 import { Timer } from "../util/timer.js";
 import { HttpStream } from "./http-stream.js";
 import type { Socket, SocketListener } from "./platform.js";
+import { systemRuntime } from "./runtime.js";
 
 /** Half of the shortest timeout of an attempt. */
 const HTTP_DELAY_MILLIS = 1500;
@@ -16,7 +17,7 @@ type OpenSocket = (url: string, listener: SocketListener) => Socket;
 export class FallbackSocket implements Socket {
   readonly #url: string;
   readonly #listener: SocketListener;
-  readonly #httpTimer = new Timer(() => this.#openHttpStream());
+  readonly #httpTimer = new Timer(systemRuntime, () => this.#openHttpStream());
   #webSocket: Socket | null;
   #httpStream: Socket | null = null;
   #openSocket: Socket | null = null;

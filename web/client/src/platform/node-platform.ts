@@ -2,6 +2,7 @@ import WebSocket from "ws";
 import { SUBPROTOCOL } from "../protocol/client-messages.js";
 import { FallbackSocket } from "./fallback-socket.js";
 import type { Platform, Socket, SocketListener } from "./platform.js";
+import { systemRuntime } from "./runtime.js";
 
 function openWebSocket(url: string, listener: SocketListener): Socket {
   const socket = new WebSocket(url, SUBPROTOCOL, { perMessageDeflate: false });
@@ -17,6 +18,7 @@ function openWebSocket(url: string, listener: SocketListener): Socket {
 }
 
 export const nodePlatform: Platform = {
+  ...systemRuntime,
   openSocket: (url, listener, allowsFallback) =>
     allowsFallback ? new FallbackSocket(openWebSocket, url, listener) : openWebSocket(url, listener),
   scheduleTask: (task) => setImmediate(task),

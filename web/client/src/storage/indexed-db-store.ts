@@ -1,4 +1,5 @@
 import { openDB, type IDBPDatabase } from "idb";
+import { systemRuntime } from "../platform/runtime.js";
 import { createRandomId } from "../util/random.js";
 import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
 import { RevisionChain } from "./revision-chain.js";
@@ -35,7 +36,7 @@ export class IndexedDbStore implements EditStore {
 
   /** Resolves before the Web Lock is granted, so that `writeSync` is available in the task of the first edit. */
   createRecord(user: string, documentId: string): Promise<RecordLock> {
-    const key: RecordKey = [user, documentId, createRandomId()];
+    const key: RecordKey = [user, documentId, createRandomId(systemRuntime)];
     return Promise.resolve(
       this.#createLock(key, new UnloadRecord(this.#formatName(key)), this.#requestWebLock(key, {})),
     );

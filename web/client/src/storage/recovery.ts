@@ -53,7 +53,7 @@ export class Recovery {
   readonly #store: EditStore;
   readonly #monitor: StoreMonitor;
   readonly #listener: RecoveryListener;
-  readonly #scanTimer = new Timer(() => void this.#scanStore());
+  readonly #scanTimer: Timer;
   readonly #firstScan = new Deferred<void>();
   readonly #sessions = new Set<Session>();
   readonly #completions = new Set<Promise<void>>();
@@ -69,6 +69,7 @@ export class Recovery {
     monitor: StoreMonitor,
     listener: RecoveryListener,
   ) {
+    this.#scanTimer = new Timer(platform, () => void this.#scanStore());
     this.#platform = platform;
     this.#settings = settings;
     this.#store = store;
@@ -166,7 +167,7 @@ export class Recovery {
     isFollowUp = false,
     deletion?: VerifiedDeletion,
   ): Promise<Rejection | null> {
-    const state = restoreState(record);
+    const state = restoreState(this.#platform, record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
     const outcome = new Deferred<Rejection | null>();
@@ -256,7 +257,7 @@ export class Recovery {
     };
     // Its rejection loses no text, so it is not reported.
     await this.#saveEdits(
-      { ...followUp, formatVersion: 3, clientId: createRandomId(), firstClientSeq: 1 },
+      { ...followUp, formatVersion: 3, clientId: createRandomId(this.#platform), firstClientSeq: 1 },
       [],
       true,
       nextDeletion,
@@ -265,18 +266,21 @@ export class Recovery {
   }
 }
 
-function restoreState({
-  user,
-  clientId,
-  generation,
-  resumeToken,
-  baseSeq,
-  firstClientSeq,
-  edits,
-  continuationFlags,
-  originals,
-}: StoredEdits): SyncState {
-  const state = new SyncState();
+function restoreState(
+  platform: Platform,
+  {
+    user,
+    clientId,
+    generation,
+    resumeToken,
+    baseSeq,
+    firstClientSeq,
+    edits,
+    continuationFlags,
+    originals,
+  }: StoredEdits,
+): SyncState {
+  const state = new SyncState(platform);
   Object.assign(state, { user, clientId, generation, resumeToken, seq: baseSeq, nextClientSeq: firstClientSeq });
   state.originals.mayAddEdit = false;
   for (const [index, edit] of toEdits(edits).entries()) {

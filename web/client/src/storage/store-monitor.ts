@@ -1,14 +1,17 @@
 import { wrapError, type LatticeError } from "../errors.js";
+import type { Runtime } from "../platform/runtime.js";
 
 /** A store that takes longer counts as failed until it answers. IndexedDB waits forever behind a blocked deletion. */
 const STORE_TIMEOUT_MILLIS = 3000;
 
 /** Watches one document's calls to the edit store, and reports when they start to fail and when they work again. */
 export class StoreMonitor {
+  readonly #runtime: Runtime;
   readonly #onChange: (error: LatticeError | null) => void;
   readonly #failingOperations = new Set<string>();
 
-  constructor(onChange: (error: LatticeError | null) => void) {
+  constructor(runtime: Runtime, onChange: (error: LatticeError | null) => void) {
+    this.#runtime = runtime;
     this.#onChange = onChange;
   }
 
@@ -23,7 +26,7 @@ export class StoreMonitor {
     call: () => Promise<Result>,
     onTimeout?: () => void,
   ): Promise<{ result: Result } | null> {
-    const timer = setTimeout(() => {
+    const cancelTimeout = this.#runtime.startTimeout(() => {
       this.#recordFailure(operation, `the edit store has not answered for ${STORE_TIMEOUT_MILLIS} ms`);
       onTimeout?.();
     }, STORE_TIMEOUT_MILLIS);
@@ -35,7 +38,7 @@ export class StoreMonitor {
       this.#recordFailure(operation, error);
       return null;
     } finally {
-      clearTimeout(timer);
+      cancelTimeout();
     }
   }
 

@@ -1,3 +1,4 @@
+import type { Runtime } from "../platform/runtime.js";
 import { Timer } from "../util/timer.js";
 import type { Connection } from "./connection.js";
 
@@ -25,15 +26,18 @@ export interface RaceHandler {
 export class ConnectionRace {
   candidate: Connection | null = null;
   attempts: readonly Connection[] = [];
+  readonly #runtime: Runtime;
   readonly #handler: RaceHandler;
-  readonly #timer = new Timer(() => this.startAttempt());
+  readonly #timer: Timer;
   #handshakeMillis = MIN_STAGGER_MILLIS;
   #timeoutCount = 0;
   /** The last attempt that got the full timeout. */
   #primaryAttempt: Connection | null = null;
   #resumesUpload = false;
 
-  constructor(handler: RaceHandler) {
+  constructor(runtime: Runtime, handler: RaceHandler) {
+    this.#runtime = runtime;
+    this.#timer = new Timer(runtime, () => this.startAttempt());
     this.#handler = handler;
   }
 
@@ -64,7 +68,9 @@ export class ConnectionRace {
       ? UPLOAD_STAGGER_MILLIS
       : Math.max(MIN_STAGGER_MILLIS, Math.min(2 * this.#handshakeMillis, MAX_STAGGER_MILLIS));
     this.#resumesUpload = false;
-    this.scheduleAttempt(Math.max(staggerMillis * (1 + Math.random() / 4), this.#handler.drawBackoffMillis()));
+    this.scheduleAttempt(
+      Math.max(staggerMillis * (1 + this.#runtime.drawFraction() / 4), this.#handler.drawBackoffMillis()),
+    );
   }
 
   handleUpgrade(connection: Connection): void {

@@ -48,17 +48,18 @@ export class Connection implements SocketListener, InboxHandler {
   handshakeMillis: number | null = null;
   /** The shorter of the handshake and the wait for the answer to OPEN, because a stalled gateway can prolong either. */
   roundTripMillis = 0;
-  readonly #startMillis = performance.now();
+  readonly #platform: Platform;
+  readonly #startMillis: number;
   readonly #listener: ConnectionListener;
   readonly #receiver: Omit<InboxHandler, "handleMessage">;
   readonly #inbox: Inbox;
-  readonly #silenceTimer = new Timer(() => this.#handleSilence());
+  readonly #silenceTimer: Timer;
   #socket: Socket | null;
   #intervalMillis = IDLE_INTERVAL_MILLIS;
   #receivedAtMillis = 0;
   /** Null unless OPEN awaits its first answer. */
   #openSentAtMillis: number | null = null;
-  #pingAtMillis = performance.now() + PING_INTERVAL_MILLIS;
+  #pingAtMillis: number;
   #isSilenceSuspected = false;
   #acceptsReports = false;
   #hasStableInterval = false;
@@ -72,7 +73,11 @@ export class Connection implements SocketListener, InboxHandler {
     receiver: Omit<InboxHandler, "handleMessage">,
     allowsFallback: boolean,
   ) {
+    this.#silenceTimer = new Timer(platform, () => this.#handleSilence());
     this.url = url;
+    this.#platform = platform;
+    this.#startMillis = platform.getTimeMillis();
+    this.#pingAtMillis = this.#startMillis + PING_INTERVAL_MILLIS;
     this.#listener = listener;
     this.#receiver = receiver;
     this.#inbox = new Inbox(platform, this);
@@ -96,13 +101,15 @@ export class Connection implements SocketListener, InboxHandler {
 
   /** Sends the latency of an edit that is acknowledged now with the next message, if the gateway accepts reports. */
   queueReport({ keystrokes, clientSeq, lastSentAtMillis }: PendingEdit): void {
-    const report = this.#acceptsReports ? keystrokes.encodeReport(clientSeq, lastSentAtMillis) : null;
+    const report = this.#acceptsReports
+      ? keystrokes.encodeReport(clientSeq, lastSentAtMillis, this.#platform.getTimeMillis())
+      : null;
     if (report !== null) (this.#queuedReports ??= new ByteWriter()).writeRaw(report);
   }
 
   /** Sends OPEN, and starts the wait for its answer. */
   sendOpenMessage(message: EncodedMessage): void {
-    this.#openSentAtMillis = performance.now();
+    this.#openSentAtMillis = this.#platform.getTimeMillis();
     this.#restartSilenceTimer(Math.max(IDLE_INTERVAL_MILLIS, this.handshakeMillis ?? 0) + SILENCE_MARGIN_MILLIS);
     this.send(message);
   }
@@ -117,14 +124,14 @@ export class Connection implements SocketListener, InboxHandler {
 
   handleOpen(): void {
     if (this.#socket === null) return;
-    this.handshakeMillis = performance.now() - this.#startMillis;
+    this.handshakeMillis = this.#platform.getTimeMillis() - this.#startMillis;
     this.#restartSilenceTimer(OPEN_MESSAGE_TIMEOUT_MILLIS);
     this.#listener.handleSocketOpen(this);
   }
 
   handleFrame(frame: Uint8Array): void {
     if (this.#socket === null) return;
-    const nowMillis = performance.now();
+    const nowMillis = this.#platform.getTimeMillis();
     this.#receivedAtMillis = nowMillis;
     if (this.#openSentAtMillis !== null) {
       this.roundTripMillis = Math.min(this.handshakeMillis ?? 0, nowMillis - this.#openSentAtMillis);

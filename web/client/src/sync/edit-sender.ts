@@ -27,7 +27,7 @@ export class EditSender {
   readonly #state: SyncState;
   readonly #stream: Stream;
   readonly #isStored: boolean;
-  readonly #timer = new Timer(() => this.sendEdits());
+  readonly #timer: Timer;
   #mode: "stopped" | "waiting" | "sending" = "stopped";
   #attempt = 0;
   /** The number of pending edits, from the oldest, that this attempt has sent. */
@@ -48,6 +48,7 @@ export class EditSender {
 
   /** @param isStored whether an edit store holds copies of the pending edits */
   constructor(state: SyncState, stream: Stream, isStored: boolean) {
+    this.#timer = new Timer(state.runtime, () => this.sendEdits());
     this.#state = state;
     this.#stream = stream;
     this.#isStored = isStored;
@@ -110,12 +111,13 @@ export class EditSender {
     const { connection } = this.#stream;
     if (connection === null || this.#mode === "stopped") return;
     if (this.#mode === "waiting") this.#continueWait(connection);
-    else if (this.#sentCount > 0 && performance.now() >= this.#getDeadlineMillis()) this.#handleTimeout(connection);
+    else if (this.#sentCount > 0 && this.#state.runtime.getTimeMillis() >= this.#getDeadlineMillis())
+      this.#handleTimeout(connection);
     if (this.#mode !== "sending") return;
     this.#sendWindow(connection);
     if (this.#sentCount === 0) return;
     const slowAtMillis = this.#state.pendingEdits[0]!.lastSentAtMillis + SLOW_EDIT_MILLIS;
-    const isSlow = performance.now() >= slowAtMillis;
+    const isSlow = this.#state.runtime.getTimeMillis() >= slowAtMillis;
     this.#timer.setDeadline(Math.min(isSlow ? Infinity : slowAtMillis, this.#getDeadlineMillis()));
     if (isSlow) this.#stream.handleSlowEdit();
   }
@@ -125,7 +127,7 @@ export class EditSender {
     if (this.#mode === "sending") this.#awaitedSeq = this.#notBeforeMillis = 0;
     this.#mode = "waiting";
     this.#awaitedSeq = Math.max(this.#awaitedSeq, seq);
-    this.#progressAtMillis = performance.now();
+    this.#progressAtMillis = this.#state.runtime.getTimeMillis();
     this.#notBeforeMillis = Math.max(this.#notBeforeMillis, this.#progressAtMillis + delayMillis);
     this.#timeoutCount = 0;
     this.sendEdits();
@@ -133,7 +135,7 @@ export class EditSender {
 
   #continueWait(connection: Connection): void {
     const { seq } = this.#state;
-    const nowMillis = performance.now();
+    const nowMillis = this.#state.runtime.getTimeMillis();
     if (seq !== this.#progressSeq || connection.isReceivingParts) this.#progressAtMillis = nowMillis;
     this.#progressSeq = seq;
     const timeoutAtMillis = seq >= this.#awaitedSeq ? 0 : this.#progressAtMillis + MIN_TIMEOUT_MILLIS;
@@ -148,7 +150,7 @@ export class EditSender {
       this.#recordProgress();
       return;
     }
-    this.#progressAtMillis = performance.now();
+    this.#progressAtMillis = this.#state.runtime.getTimeMillis();
     this.#timeoutMillis = Math.min(2 * this.#timeoutMillis, MAX_TIMEOUT_MILLIS);
     const roundTripMillis = Math.min(connection.roundTripMillis, this.#minRoundTripMillis ?? Infinity);
     if (++this.#timeoutCount >= MAX_TIMEOUT_COUNT + Math.floor(roundTripMillis / MAX_TIMEOUT_MILLIS)) {
@@ -177,7 +179,7 @@ export class EditSender {
         connection.send(encodeSubmit(submission));
       } else {
         this.#largeEdit = pendingEdit;
-        if (this.#sentCount === 0) this.#upload = new Upload(submission);
+        if (this.#sentCount === 0) this.#upload = new Upload(this.#state.runtime, submission);
       }
     }
     if (this.#upload === null) return;
@@ -201,21 +203,21 @@ export class EditSender {
     const { pendingEdits } = this.#state;
     // The age rule: late acknowledgements mean an overloaded owner or link, which fewer, composed edits relieve.
     const ageLimitMillis = Math.max(MIN_AGE_LIMIT_MILLIS, 2 * (this.#minRoundTripMillis ?? 0));
-    if (performance.now() - pendingEdits[0]!.firstSentAtMillis > ageLimitMillis) return false;
+    if (this.#state.runtime.getTimeMillis() - pendingEdits[0]!.firstSentAtMillis > ageLimitMillis) return false;
     // Recovery may send a stored earlier revision of the previous edit under the same clientSeq. If that overtook the
     // revision in flight, an edit pipelined behind it would apply to text that the log does not have.
     return !this.#isStored || !pendingEdits[this.#sentCount - 1]!.isComposed;
   }
 
   #recordTransmission(pendingEdit: PendingEdit): void {
-    const nowMillis = performance.now();
+    const nowMillis = this.#state.runtime.getTimeMillis();
     if (pendingEdit.sendCount++ === 0) pendingEdit.firstSentAtMillis = nowMillis;
     if (this.#sentCount++ === 0) this.#progressAtMillis = nowMillis;
     pendingEdit.lastSentAtMillis = nowMillis;
   }
 
   #recordProgress(): void {
-    this.#progressAtMillis = performance.now();
+    this.#progressAtMillis = this.#state.runtime.getTimeMillis();
     this.#timeoutMillis = MIN_TIMEOUT_MILLIS;
     this.#timeoutCount = 0;
   }

@@ -1,3 +1,4 @@
+import type { Runtime } from "../platform/runtime.js";
 import { encodePing } from "../protocol/client-messages.js";
 import { Timer } from "../util/timer.js";
 import type { Connection } from "./connection.js";
@@ -31,9 +32,10 @@ export interface ProbeHandler {
 export class GatewayProbe {
   /** Whether the current gateway has answered during this probe, however late. */
   hasAnswer = false;
+  readonly #runtime: Runtime;
   readonly #current: Connection;
   readonly #handler: ProbeHandler;
-  readonly #timer = new Timer(() => (this.#handler.isTransferring() ? this.finish() : this.#nextStep?.()));
+  readonly #timer: Timer;
   /** Null between probes. */
   #nextStep: (() => void) | null = null;
   #alternative: Connection | null = null;
@@ -46,7 +48,9 @@ export class GatewayProbe {
   #pingSentAtMillis = 0;
   #lostRoundCount = 0;
 
-  constructor(current: Connection, handler: ProbeHandler) {
+  constructor(runtime: Runtime, current: Connection, handler: ProbeHandler) {
+    this.#runtime = runtime;
+    this.#timer = new Timer(runtime, () => (this.#handler.isTransferring() ? this.finish() : this.#nextStep?.()));
     this.#current = current;
     this.#handler = handler;
   }
@@ -54,7 +58,7 @@ export class GatewayProbe {
   handleSlowEdit(): void {
     this.#current.hasSlowEdit = true;
     if (this.#nextStep !== null || this.#handler.isTransferring()) return;
-    if (performance.now() >= this.#nextProbeAtMillis) this.#start();
+    if (this.#runtime.getTimeMillis() >= this.#nextProbeAtMillis) this.#start();
     else this.#scheduleStep(this.#nextProbeAtMillis, () => (this.#current.hasSlowEdit ? this.#start() : this.cancel()));
   }
 
@@ -66,7 +70,7 @@ export class GatewayProbe {
   handlePong(connection: Connection, pingId: number): void {
     this.hasAnswer ||= connection === this.#current;
     if (pingId !== this.#awaitedPingId) return;
-    const roundTripMillis = performance.now() - this.#pingSentAtMillis;
+    const roundTripMillis = this.#runtime.getTimeMillis() - this.#pingSentAtMillis;
     if (connection !== this.#current) {
       const deadlineMillis = this.#pingSentAtMillis + 1.5 * roundTripMillis + MIN_ADVANTAGE_MILLIS;
       this.#scheduleStep(deadlineMillis, () => this.#loseRound());
@@ -80,10 +84,10 @@ export class GatewayProbe {
 
   finish(): void {
     this.cancel();
-    this.#nextProbeAtMillis = drawDeadlineMillis(MIN_PROBE_INTERVAL_MILLIS);
+    this.#nextProbeAtMillis = this.#drawDeadlineMillis(MIN_PROBE_INTERVAL_MILLIS);
     if (!this.#isComparing) return;
     this.#isComparing = false;
-    this.#cooldownEndMillis = drawDeadlineMillis(MIN_COOLDOWN_MILLIS);
+    this.#cooldownEndMillis = this.#drawDeadlineMillis(MIN_COOLDOWN_MILLIS);
     this.#handler.handleComparisonEnd();
   }
 
@@ -102,9 +106,9 @@ export class GatewayProbe {
     // A timer that runs late shows that this process is behind, and may not have read the answer. It waits that long
     // again, because a handshake would add to the load of both sides (journal/cold-start.md).
     this.#scheduleStep(deadlineMillis, () => {
-      const lagMillis = Math.floor(performance.now() - deadlineMillis);
+      const lagMillis = Math.floor(this.#runtime.getTimeMillis() - deadlineMillis);
       if (lagMillis === 0) this.#startComparison();
-      else this.#scheduleStep(performance.now() + lagMillis, () => this.#startComparison());
+      else this.#scheduleStep(this.#runtime.getTimeMillis() + lagMillis, () => this.#startComparison());
     });
   }
 
@@ -125,7 +129,7 @@ export class GatewayProbe {
 
   #sendPings(): void {
     this.#awaitedPingId = ++this.#pingCount;
-    this.#pingSentAtMillis = performance.now();
+    this.#pingSentAtMillis = this.#runtime.getTimeMillis();
     this.#current.send(encodePing(this.#awaitedPingId));
     this.#alternative?.send(encodePing(this.#awaitedPingId));
   }
@@ -134,8 +138,8 @@ export class GatewayProbe {
     this.#nextStep = step;
     this.#timer.setDeadline(deadlineMillis);
   }
-}
 
-function drawDeadlineMillis(minDelayMillis: number): number {
-  return performance.now() + minDelayMillis * (1 + Math.random() / 2);
+  #drawDeadlineMillis(minDelayMillis: number): number {
+    return this.#runtime.getTimeMillis() + minDelayMillis * (1 + this.#runtime.drawFraction() / 2);
+  }
 }

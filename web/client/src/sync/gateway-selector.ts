@@ -1,3 +1,4 @@
+import type { Runtime } from "../platform/runtime.js";
 import type { MessageOf } from "../protocol/server-messages.js";
 import { shuffleItems } from "../util/random.js";
 
@@ -26,6 +27,7 @@ export type Reason = "reconnect" | "leave" | "compare" | "return";
 export class GatewaySelector {
   /** The attempts since the last established connection. */
   attemptCount = 0;
+  readonly #runtime: Runtime;
   readonly #urls: readonly string[];
   readonly #getStreamUrl: (gatewayUrl: string) => string;
   #routes: readonly string[] = [];
@@ -43,10 +45,11 @@ export class GatewaySelector {
   #lostComparisonCount = 0;
   #hasReturnedSinceLoss = false;
 
-  constructor(gatewayUrls: readonly string[], documentId: string) {
+  constructor(runtime: Runtime, gatewayUrls: readonly string[], documentId: string) {
+    this.#runtime = runtime;
     this.#getStreamUrl = (url) => `${url.replace(/^http/, "ws").replace(/\/$/, "")}/v1/documents/${documentId}/stream`;
     this.#urls = gatewayUrls.map(this.#getStreamUrl);
-    this.#currentUrl = this.#preferredUrl = shuffleItems(this.#urls)[0]!;
+    this.#currentUrl = this.#preferredUrl = shuffleItems(this.#runtime, this.#urls)[0]!;
   }
 
   get isAtPreferredUrl(): boolean {
@@ -133,7 +136,7 @@ export class GatewaySelector {
   /** The delay grows while the preferred gateway keeps losing comparisons, as it does if it is slow for this client alone. */
   drawReturnDelayMillis(): number {
     const exponent = Math.min(Math.max(0, this.#lostComparisonCount - 1), MAX_RETURN_DELAY_EXPONENT);
-    return MIN_RETURN_DELAY_MILLIS * 2 ** exponent * (1 + Math.random());
+    return MIN_RETURN_DELAY_MILLIS * 2 ** exponent * (1 + this.#runtime.drawFraction());
   }
 
   /** Prefers another gateway once the preferred one seems to have been removed. */
@@ -156,7 +159,7 @@ export class GatewaySelector {
     const route = this.#routes.find(isAllowed);
     if (route !== undefined) return route;
     const avoidedHosts = avoidedUrls.map((url) => new URL(url).hostname);
-    return shuffleItems(this.#urls.filter(isAllowed))
+    return shuffleItems(this.#runtime, this.#urls.filter(isAllowed))
       .map((url) => {
         const { hostname } = new URL(url);
         return { url, avoidedCount: avoidedHosts.filter((host) => host === hostname).length };

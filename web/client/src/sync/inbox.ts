@@ -82,12 +82,12 @@ export class Inbox {
       );
     }
     if (this.#reader === null) {
-      this.#drainedAtMillis = performance.now();
+      this.#drainedAtMillis = this.#platform.getTimeMillis();
       this.#busyMillis += this.#drainedAtMillis - startMillis;
       this.#onDrained?.();
     } else {
       this.#busyMillis = 0;
-      this.#platform.scheduleTask(() => this.#processSlice(performance.now()));
+      this.#platform.scheduleTask(() => this.#processSlice(this.#platform.getTimeMillis()));
     }
   }
 
@@ -101,7 +101,7 @@ export class Inbox {
         this.#backlogBytes -= frame?.length ?? 0;
         this.#reader = frame === undefined ? null : new FrameReader(frame);
       }
-      if (stepCount % STEPS_PER_CLOCK_READ === 0 && performance.now() >= deadlineMillis) return;
+      if (stepCount % STEPS_PER_CLOCK_READ === 0 && this.#platform.getTimeMillis() >= deadlineMillis) return;
     }
   }
 }

@@ -8,13 +8,12 @@ const MAX_MICROS = 60_000_000;
 export class KeystrokeTimes {
   readonly #timesMillis: number[] = [];
 
-  addKeystroke(): void {
-    if (this.#timesMillis.length < MAX_KEYSTROKE_COUNT) this.#timesMillis.push(performance.now());
+  addKeystroke(nowMillis: number): void {
+    if (this.#timesMillis.length < MAX_KEYSTROKE_COUNT) this.#timesMillis.push(nowMillis);
   }
 
   /** Returns the report of the edit that is acknowledged now, or null if it was recovered or made offline. */
-  encodeReport(clientSeq: number, lastSentAtMillis: number): EncodedMessage | null {
-    const nowMillis = performance.now();
+  encodeReport(clientSeq: number, lastSentAtMillis: number, nowMillis: number): EncodedMessage | null {
     const getElapsedMicros = (timeMillis: number) => Math.round(1000 * (nowMillis - timeMillis));
     const keystrokeMicros = this.#timesMillis.map(getElapsedMicros);
     const longestMicros = keystrokeMicros[0];

@@ -110,7 +110,7 @@ export class Originals {
   }
 
   #reportIfLate(): void {
-    if (this.#held === null || performance.now() <= this.#held.lateAtMillis) return;
+    if (this.#held === null || this.#state.runtime.getTimeMillis() <= this.#held.lateAtMillis) return;
     const bytes = encodeWithinLimit(this.#held, this.mayAddEdit ? "" : this.#state.clientId);
     this.#held = null;
     if (bytes.length > MAX_ORIGINALS_BYTES) return;

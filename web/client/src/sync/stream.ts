@@ -35,9 +35,9 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   readonly #settings: Settings;
   readonly #listener: StreamListener;
   readonly #selector: GatewaySelector;
-  readonly #race = new ConnectionRace(this);
-  readonly #returnTimer = new Timer(() => this.#returnToPreferredGateway());
-  readonly #refreshTimer = new Timer(() => this.#refreshToken());
+  readonly #race: ConnectionRace;
+  readonly #returnTimer: Timer;
+  readonly #refreshTimer: Timer;
   #current: Connection | null = null;
   /** Null unless the race is running. */
   #reason: Reason | null = null;
@@ -46,10 +46,13 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   #tokenExpiresAtMillis = 0;
 
   constructor(platform: Platform, settings: Settings, documentId: string, listener: StreamListener) {
+    this.#returnTimer = new Timer(platform, () => this.#returnToPreferredGateway());
+    this.#refreshTimer = new Timer(platform, () => this.#refreshToken());
     this.#platform = platform;
     this.#settings = settings;
     this.#listener = listener;
-    this.#selector = new GatewaySelector(settings.urls, documentId);
+    this.#race = new ConnectionRace(platform, this);
+    this.#selector = new GatewaySelector(platform, settings.urls, documentId);
   }
 
   get isConnected(): boolean {
@@ -92,7 +95,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
 
   handleSlowEdit(): void {
     if (!this.#current?.supportsParts || this.#isLeaving) return;
-    this.#probe ??= new GatewayProbe(this.#current, this);
+    this.#probe ??= new GatewayProbe(this.#platform, this.#current, this);
     this.#probe.handleSlowEdit();
   }
 
@@ -124,7 +127,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   drawBackoffMillis(): number {
     // In a large cluster a few failures say nothing about the rest.
     const attemptsPerBackoff = Math.max(1, Math.min(MAX_ATTEMPTS_PER_BACKOFF, this.#settings.urls.length >> 1));
-    return getBackoffMillis(Math.floor(this.#selector.attemptCount / attemptsPerBackoff));
+    return getBackoffMillis(this.#platform, Math.floor(this.#selector.attemptCount / attemptsPerBackoff));
   }
 
   handleSocketOpen(connection: Connection): void {
@@ -161,7 +164,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
     if (message.type === "opened" && connection === this.#race.candidate) this.#promoteCandidate(connection);
     if (connection !== this.#current) return;
     if (message.type === "opened" || message.type === "tokenAccepted") {
-      this.#tokenExpiresAtMillis = performance.now() + message.expiresInMillis;
+      this.#tokenExpiresAtMillis = this.#platform.getTimeMillis() + message.expiresInMillis;
       this.#scheduleTokenRefresh();
     }
     if (message.type === "route") this.#handleRoute(message);
@@ -292,7 +295,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
 
   #scheduleTokenRefresh(): void {
     if (!this.#settings.canRefreshToken) return;
-    const remainingMillis = this.#tokenExpiresAtMillis - performance.now();
+    const remainingMillis = this.#tokenExpiresAtMillis - this.#platform.getTimeMillis();
     this.#refreshTimer.setDelay(
       Math.max(remainingMillis - TOKEN_REFRESH_MARGIN_MILLIS, remainingMillis / 2, MIN_TOKEN_REFRESH_DELAY_MILLIS),
     );

@@ -2,6 +2,7 @@ import { Edit } from "../delta/edit.js";
 import { SMALL_EDIT_OP_COUNT } from "../delta/prepare-edit.js";
 import { MAX_INSERTED_LENGTH } from "../delta/schema.js";
 import { LatticeError } from "../errors.js";
+import type { Runtime } from "../platform/runtime.js";
 import { FEATURE_LEVELS, INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
@@ -28,7 +29,7 @@ export class PendingEdit {
    * the edit store or in a copy of it, and reach the log first.
    */
   isComposed = false;
-  createdAtMillis = performance.now();
+  createdAtMillis = 0;
   /** Whether it is in an original, or only carries one. Nothing may then be composed into it. */
   isCovered = false;
   /** The encoded originals that travel with it. */
@@ -46,7 +47,7 @@ export class PendingEdit {
 /** A client's position in the log and its pending edits: the Jupiter state, without content, timers or I/O. */
 export class SyncState {
   user = "";
-  clientId = createRandomId();
+  clientId: string;
   generation = 0;
   /** What the last OPENED permitted. See `FEATURE_LEVELS`. */
   featureLevel: number = INITIAL_FEATURE_LEVEL;
@@ -58,6 +59,10 @@ export class SyncState {
   readonly typingRun = new TypingRun();
   readonly originals = new Originals(this);
   readonly recentEntries = new RecentEntries();
+
+  constructor(readonly runtime: Runtime) {
+    this.clientId = createRandomId(runtime);
+  }
 
   /** Every edit with a lower `clientSeq` is saved. */
   get firstPendingClientSeq(): number {
@@ -109,17 +114,18 @@ export class SyncState {
       if (last.edit.insertedLength === 0) last.isContinuation = isContinuation;
       last.edit = last.edit.compose(edit);
       last.isComposed = true;
-      last.keystrokes.addKeystroke();
+      last.keystrokes.addKeystroke(this.runtime.getTimeMillis());
       return last;
     }
     const pendingEdit = this.appendPendingEdit(edit, isContinuation);
-    pendingEdit.keystrokes.addKeystroke();
+    pendingEdit.keystrokes.addKeystroke(this.runtime.getTimeMillis());
     return pendingEdit;
   }
 
   /** Queues `edit` under the next `clientSeq`, with a flag that is already decided. */
   appendPendingEdit(edit: Edit, isContinuation: boolean): PendingEdit {
     const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone(), isContinuation);
+    pendingEdit.createdAtMillis = this.runtime.getTimeMillis();
     this.pendingEdits.push(pendingEdit);
     return pendingEdit;
   }
@@ -165,7 +171,7 @@ export class SyncState {
     this.pendingEdits = [];
     this.typingRun.clear();
     this.originals.clear();
-    this.clientId = createRandomId();
+    this.clientId = createRandomId(this.runtime);
     this.nextClientSeq = 1;
   }
 }

@@ -1,3 +1,4 @@
+import type { Runtime } from "../platform/runtime.js";
 import { encodeSubmit, encodeSubmitPart, type Submission } from "../protocol/client-messages.js";
 import type { MessageOf } from "../protocol/server-messages.js";
 import type { Connection } from "./connection.js";
@@ -11,18 +12,22 @@ const GATEWAY_RETENTION_MILLIS = 60_000;
 
 /** The transfer of one large edit. Its bytes and its base never change, so resends and reconnects continue it. */
 export class Upload {
-  readonly #id = Math.floor(Math.random() * 2 ** 48);
+  readonly #runtime: Runtime;
+  readonly #id: number;
   readonly #edit: Submission;
   #sentBytes = 0;
   #confirmedBytes = 0;
   #sendLimitBytes = PART_BYTES;
-  #startedAtMillis = performance.now();
+  #startedAtMillis: number;
   /** What the gateway held before this connection. */
   #startBytes = 0;
   #submittedAttempt: number | null = null;
   #confirmedAtMillis = -Infinity;
 
-  constructor(edit: Submission) {
+  constructor(runtime: Runtime, edit: Submission) {
+    this.#runtime = runtime;
+    this.#id = Math.floor(runtime.drawFraction() * 2 ** 24) * 2 ** 24 + Math.floor(runtime.drawFraction() * 2 ** 24);
+    this.#startedAtMillis = runtime.getTimeMillis();
     this.#edit = edit;
   }
 
@@ -44,12 +49,12 @@ export class Upload {
 
   /** Whether a gateway may still hold bytes of this upload. */
   get mayBeHeld(): boolean {
-    return performance.now() - this.#confirmedAtMillis < GATEWAY_RETENTION_MILLIS;
+    return this.#runtime.getTimeMillis() - this.#confirmedAtMillis < GATEWAY_RETENTION_MILLIS;
   }
 
   /** Starts over on a new connection with one part, whose answer says how much that gateway holds. */
   restart(): void {
-    this.#startedAtMillis = performance.now();
+    this.#startedAtMillis = this.#runtime.getTimeMillis();
     this.#sentBytes = this.#confirmedBytes = 0;
     this.#sendLimitBytes = PART_BYTES;
   }
@@ -60,7 +65,7 @@ export class Upload {
     if (this.#confirmedBytes === 0) this.#startBytes = Math.max(0, byteCount - PART_BYTES);
     this.#confirmedBytes = Math.min(byteCount, this.#edit.delta.length);
     this.#sentBytes = Math.max(this.#sentBytes, this.#confirmedBytes);
-    this.#confirmedAtMillis = performance.now();
+    this.#confirmedAtMillis = this.#runtime.getTimeMillis();
     const windowCount = Math.max(1, (this.#confirmedAtMillis - this.#startedAtMillis) / WINDOW_MILLIS);
     const rateBytes = (this.#confirmedBytes - this.#startBytes) / windowCount;
     this.#sendLimitBytes = this.#confirmedBytes + Math.min(MAX_WINDOW_BYTES, PART_BYTES + rateBytes);

@@ -1,14 +1,18 @@
+import type { Runtime } from "../platform/runtime.js";
+
 /** A longer `setTimeout` delay overflows and fires at once. */
 const MAX_DELAY_MILLIS = 2 ** 31 - 1;
 
-/** A timer on the `performance.now()` clock that is cheap to postpone: only an earlier deadline calls `setTimeout`. */
+/** A timer that is cheap to postpone: only an earlier deadline starts a timeout. */
 export class Timer {
+  readonly #runtime: Runtime;
   readonly #callback: () => void;
-  #handle: ReturnType<typeof setTimeout> | undefined;
+  #cancelTimeout: (() => void) | undefined;
   #deadlineMillis = Infinity;
   #wakeUpMillis = Infinity;
 
-  constructor(callback: () => void) {
+  constructor(runtime: Runtime, callback: () => void) {
+    this.#runtime = runtime;
     this.#callback = callback;
   }
 
@@ -20,25 +24,28 @@ export class Timer {
   setDeadline(deadlineMillis: number): void {
     this.#deadlineMillis = deadlineMillis;
     if (deadlineMillis >= this.#wakeUpMillis) return;
-    clearTimeout(this.#handle);
+    this.#cancelTimeout?.();
     this.#wakeUpMillis = deadlineMillis;
-    const delayMillis = Math.min(Math.max(Math.ceil(deadlineMillis - performance.now()), 0), MAX_DELAY_MILLIS);
-    this.#handle = setTimeout(() => this.#wakeUp(), delayMillis);
+    const delayMillis = Math.min(
+      Math.max(Math.ceil(deadlineMillis - this.#runtime.getTimeMillis()), 0),
+      MAX_DELAY_MILLIS,
+    );
+    this.#cancelTimeout = this.#runtime.startTimeout(() => this.#wakeUp(), delayMillis);
   }
 
   setDelay(delayMillis: number): void {
-    this.setDeadline(performance.now() + delayMillis);
+    this.setDeadline(this.#runtime.getTimeMillis() + delayMillis);
   }
 
   /** Removes the deadline and releases the underlying timer. */
   cancel(): void {
-    clearTimeout(this.#handle);
+    this.#cancelTimeout?.();
     this.#deadlineMillis = this.#wakeUpMillis = Infinity;
   }
 
   #wakeUp(): void {
     this.#wakeUpMillis = Infinity;
-    if (performance.now() < this.#deadlineMillis) {
+    if (this.#runtime.getTimeMillis() < this.#deadlineMillis) {
       this.setDeadline(this.#deadlineMillis);
     } else {
       this.#deadlineMillis = Infinity;

@@ -3,6 +3,7 @@ import { afterAll, beforeAll, describe, expect, it, onTestFinished, vi } from "v
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { LOAD_BALANCER_KINDS, OfficeProxy, startLoadBalancer } from "../../../test-support/proxies.js";
 import { Delta, LatticeClient, type LatticeDocument } from "../../src/node.js";
+import { nodePlatform } from "../../src/platform/node-platform.js";
 import { expectConvergence, startTyping } from "../support/typists.js";
 
 const STREAM_TARGET = /\/stream(\?|$)/;
@@ -62,7 +63,7 @@ describe("behind a proxy without WebSockets", () => {
     const proxy = await OfficeProxy.start(cluster.gatewayUrls[0]!);
     proxy.upgradePolicy = "ignore";
     // The return then comes after 30 s, not up to 60 s.
-    const random = vi.spyOn(Math, "random").mockReturnValue(0);
+    const random = vi.spyOn(nodePlatform, "drawFraction").mockReturnValue(0);
     const { client, documents } = await openCopies(proxy.url, "unanswered", 1).finally(() => random.mockRestore());
     expect(await readGauges("http_streams")).toEqual([1, 0]);
 

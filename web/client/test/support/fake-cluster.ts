@@ -6,6 +6,7 @@ import type { ClientOptions, DocumentEvents, LatticeDocument, OpenOptions, Reque
 import { FakeConflicts } from "./fake-conflicts.js";
 import { FakeConnection, type TokenClaims } from "./fake-gateway.js";
 import { FakeLog, type Submission } from "./fake-log.js";
+import { SeededRuntime } from "./seeded-runtime.js";
 
 export function useFakeTimers(): void {
   beforeEach(() => vi.useFakeTimers());
@@ -34,7 +35,7 @@ export function recordEvents<Name extends keyof DocumentEvents>(
 }
 
 /** Two gateways that serve one document, as a `Platform` on fake timers. */
-export class FakeCluster implements Platform {
+export class FakeCluster extends SeededRuntime implements Platform {
   readonly log = new FakeLog();
   readonly conflicts = new FakeConflicts(this);
   readonly connections = new Set<FakeConnection>();
@@ -55,7 +56,8 @@ export class FakeCluster implements Platform {
   prefersSnapshots = false;
   sendsChecksums = true;
 
-  constructor(content: string | Delta) {
+  constructor(content: string | Delta, seed?: number) {
+    super(seed);
     this.appendRemoteEdit(typeof content === "string" ? insertAt(0, content) : content);
   }
 

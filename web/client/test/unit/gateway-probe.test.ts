@@ -1,4 +1,5 @@
 import { afterEach, beforeEach, describe, expect, it, vi } from "vitest";
+import { systemRuntime } from "../../src/platform/runtime.js";
 import type { Connection } from "../../src/sync/connection.js";
 import { GatewayProbe } from "../../src/sync/gateway-probe.js";
 
@@ -12,7 +13,7 @@ describe("a client that stalls for 300 ms while its ping is under way", () => {
     let stalledMillis = 0;
     vi.spyOn(performance, "now").mockImplementation(() => Date.now() + stalledMillis);
     comparisonCount = 0;
-    probe = new GatewayProbe(connection, {
+    probe = new GatewayProbe(systemRuntime, connection, {
       isTransferring: () => false,
       handleComparisonStart: () => comparisonCount++,
       handleComparisonEnd: () => undefined,

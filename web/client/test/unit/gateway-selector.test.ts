@@ -1,5 +1,8 @@
 import { describe, expect, it } from "vitest";
 import { GatewaySelector, type Reason } from "../../src/sync/gateway-selector.js";
+import { SeededRuntime } from "../support/seeded-runtime.js";
+
+const runtime = new SeededRuntime();
 
 const KEY = 7;
 
@@ -8,7 +11,7 @@ function getStreamUrl(host: string): string {
 }
 
 function createSelector(): GatewaySelector {
-  return new GatewaySelector(["http://a:1", "http://b:1", "http://b:2", "http://c:1"], "deal");
+  return new GatewaySelector(runtime, ["http://a:1", "http://b:1", "http://b:2", "http://c:1"], "deal");
 }
 
 function selectUrl(selector: GatewaySelector, reason: Reason): string {
@@ -30,7 +33,7 @@ describe("routes", () => {
   });
 
   it("avoids its own gateway behind a load balancer", () => {
-    const selector = new GatewaySelector(["https://proxy/lattice"], "deal");
+    const selector = new GatewaySelector(runtime, ["https://proxy/lattice"], "deal");
     const urls = ["https://proxy/lattice/?route=g1", "https://proxy/lattice?route=g2"];
     selector.handleRoute({ urls, redirects: false, key: KEY, movesNow: false });
     expect(selectUrl(selector, "leave")).toBe("wss://proxy/lattice/v1/documents/deal/stream?route=g2");
@@ -68,7 +71,7 @@ describe("routes", () => {
   });
 
   it("does not double the return delay after a redirect to the preferred gateway", () => {
-    const selector = new GatewaySelector(["http://a:1", "http://b:1"], "deal");
+    const selector = new GatewaySelector(runtime, ["http://a:1", "http://b:1"], "deal");
     const preferredHost = new URL(selectUrl(selector, "reconnect")).host;
     selector.handleLostComparison();
     selector.handleOpened(selectUrl(selector, "leave"));

@@ -9,6 +9,7 @@ import { encodeEdit } from "../../src/protocol/edit-codec.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { computeChecksum } from "../support/fake-log.js";
+import { SeededRuntime } from "../support/seeded-runtime.js";
 import { encodeEdits, encodeMessage, readSubmit, writeUint32 } from "../support/server-encoding.js";
 import { readVectors } from "../support/test-vectors.js";
 
@@ -33,7 +34,7 @@ interface ScriptedSocket {
   lastPingId: number;
 }
 
-class ScenarioRunner implements Platform {
+class ScenarioRunner extends SeededRuntime implements Platform {
   readonly #sockets: ScriptedSocket[] = [];
   #actions: string[] = [];
   #document!: LatticeDocument;
@@ -89,7 +90,9 @@ class ScenarioRunner implements Platform {
     length: (length: number) => expect(this.#document.getLength()).toBe(length),
   };
 
-  constructor(private readonly scenario: Scenario) {}
+  constructor(private readonly scenario: Scenario) {
+    super();
+  }
 
   async runScenario(): Promise<void> {
     const urls = ["a:1", "a:2", "b:1", "b:2"].map((authority) => `http://${authority}`);
