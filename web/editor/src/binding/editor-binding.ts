@@ -13,12 +13,14 @@ import {
   isLineStart,
 } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
+import { EnterHistory } from "./enter-history.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
 import { CONCURRENCY_MILLIS, RemoteEnters } from "./remote-enters.js";
 import { CATCHES_UP, createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
+import { createRenderBufferPlugin } from "./screen-positions.js";
 import { preserveVisibleText } from "./scroll-anchor.js";
 import { convertLocalTransform } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
@@ -55,6 +57,7 @@ export class EditorBinding {
   readonly #buffer = new RenderBuffer();
   readonly #undoGrouping = new UndoGrouping();
   readonly #remoteEnters = new RemoteEnters();
+  readonly #enterHistory = new EnterHistory();
   readonly #pointerTracker: PointerTracker;
   readonly #readOnlyGuard: ReadOnlyGuard;
   readonly #updateListeners = new Set<UpdateListener>();
@@ -71,7 +74,12 @@ export class EditorBinding {
     this.view = new EditorView(container, {
       state: EditorState.create({
         doc: convertDeltaToNode(liveDocument.getContents()),
-        plugins: [createLineViewPlugin(), ...this.#createUndoPlugins(), ...(options.plugins ?? [])],
+        plugins: [
+          createLineViewPlugin(),
+          createRenderBufferPlugin(this.#buffer),
+          ...this.#createUndoPlugins(),
+          ...(options.plugins ?? []),
+        ],
       }),
       editable: () => this.#isEditable(),
       attributes: () => ({
@@ -159,9 +167,11 @@ export class EditorBinding {
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
     if (hasEdit) this.#lastEditMillis = rootTransaction.time;
-    const hasMovedSelection = !state.selection.eq(this.view.state.selection);
-    const hasChangedLineCount = state.doc.childCount !== this.view.state.doc.childCount;
+    const oldState = this.view.state;
+    const hasMovedSelection = !state.selection.eq(oldState.selection);
+    const hasChangedLineCount = state.doc.childCount !== oldState.doc.childCount;
     this.#updateState(state, transactions);
+    if (hasChangedLineCount) this.#enterHistory.recordEdit(edit, oldState, state);
     // Other clients put a typist's cursor after its insert, which is on the next line after Enter.
     if (hasEdit ? !isTyping(rootTransaction) || hasChangedLineCount : hasMovedSelection) this.#publishSelection();
   }
@@ -214,7 +224,7 @@ export class EditorBinding {
       const transaction = this.view.state.tr;
       applyDelta(transaction, edit);
       const caretIndex = convertPositionToIndex(transaction.before, this.view.state.selection.head);
-      const changeEnd = findCaretAfterUndo(edit, transaction.before, caretIndex);
+      const changeEnd = findCaretAfterUndo(edit, transaction.before, caretIndex, this.#enterHistory);
       transaction.setSelection(
         TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
       );
@@ -307,6 +317,7 @@ export class EditorBinding {
   }
 
   #updateState(state: EditorState, transactions: readonly Transaction[]): void {
+    for (const transaction of transactions) this.#enterHistory.mapPositions(transaction);
     this.#readOnlyGuard.runUpdate(() => this.view.updateState(state));
     for (const listener of this.#updateListeners) listener(transactions);
   }

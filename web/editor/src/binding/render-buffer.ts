@@ -34,6 +34,11 @@ export class RenderBuffer {
     return this.#edits.reduce((result, edit) => edit.transformPosition(result, true), index);
   }
 
+  /** Converts an index in the SDK's copy to an index on screen. One in buffered text converts to that text's index. */
+  findScreenIndex(copyIndex: number): number {
+    return this.#edits.reduceRight((result, edit) => findBaseIndex(edit, result), copyIndex);
+  }
+
   /** Returns whether the buffer inserts text that begins with a newline at `index` on screen. */
   startsLineAt(index: number): boolean {
     let baseIndex = 0;
@@ -90,4 +95,16 @@ export class RenderBuffer {
   #replaceEdits(edit: Delta): void {
     this.#edits = edit.ops.length > 0 ? [edit] : [];
   }
+}
+
+function findBaseIndex({ ops }: Delta, resultIndex: number): number {
+  let baseIndex = 0;
+  let remainingLength = resultIndex;
+  for (const operation of ops) {
+    if (remainingLength === 0) break;
+    const length = operation.delete ?? Math.min(Delta.Op.length(operation), remainingLength);
+    if (operation.insert === undefined) baseIndex += length;
+    if (operation.delete === undefined) remainingLength -= length;
+  }
+  return baseIndex + remainingLength;
 }

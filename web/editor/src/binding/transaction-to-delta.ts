@@ -29,8 +29,9 @@ export function convertTransformToDelta(transform: Transform): Delta {
 export function convertLocalTransform(transform: Transform, followsRemoteEnter: (index: number) => boolean): Delta {
   const docs = [...transform.docs, transform.doc];
   // ProseMirror reads all changes of one DOM mutation, such as two corrected typos, as one replacement.
-  const isDomChange = transform instanceof Transaction && transform.getMeta("uiEvent") === "input";
-  const diff = isDomChange ? diffWords : replaceChangedText;
+  // A paste over a selection is often a revision of it.
+  const uiEvent: unknown = transform instanceof Transaction && transform.getMeta("uiEvent");
+  const diff = uiEvent === "input" || uiEvent === "paste" ? diffWords : replaceChangedText;
   return composeDeltas(
     transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!, diff, followsRemoteEnter)),
   );

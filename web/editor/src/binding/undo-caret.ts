@@ -1,6 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import { getDeltaLength, isLineStart } from "./conversion.js";
+import type { EnterHistory } from "./enter-history.js";
 
 /**
  * Returns the index of the caret after an undo or redo has applied `edit` to `before`: the end of its last change of text,
@@ -8,7 +9,7 @@ import { getDeltaLength, isLineStart } from "./conversion.js";
  *
  * @param caretIndex the caret in `before`
  */
-export function findCaretAfterUndo(edit: Delta, before: Node, caretIndex: number): number {
+export function findCaretAfterUndo(edit: Delta, before: Node, caretIndex: number, enters: EnterHistory): number {
   let textEnd: number | null = null;
   let [baseIndex, index] = [0, 0];
   let previousInsert = "";
@@ -23,7 +24,10 @@ export function findCaretAfterUndo(edit: Delta, before: Node, caretIndex: number
     const removesLines = previousInsert === "" && changesWholeLines && index > 0 && caretIndex !== baseIndex;
     // After a line break that is restored within a line, the caret belongs where Backspace removed it.
     const restoresLines = previousInsert.endsWith("\n") && (previousInsert.length > 1 || changesWholeLines);
-    textEnd = removesLines || restoresLines ? index - 1 : index;
+    const changesEmptyLine =
+      changesWholeLines && Delta.Op.length(operation) === 1 && (operation.insert ?? "\n") === "\n";
+    const followsLine = changesEmptyLine && enters.toggleEnter(before, baseIndex, operation.delete !== undefined);
+    textEnd = (removesLines || restoresLines) && !followsLine ? index - 1 : index;
   }
   return textEnd ?? (baseIndex === getDeltaLength(before) || isLineStart(before, baseIndex) ? index - 1 : index);
 }

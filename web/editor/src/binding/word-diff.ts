@@ -1,7 +1,10 @@
 import { Delta } from "@lattice-docs/client";
+import { alignLines, type TextPair } from "./line-alignment.js";
 
-/** Bounds the time of a diff, which is quadratic in the worst case. Also keeps codes below the surrogates. */
+/** Bounds the time for one pair of texts, which is quadratic in the worst case. Also keeps codes below the surrogates. */
 const MAX_WORD_COUNT = 10_000;
+/** Bounds the time for all pairs, and keeps the edit far below the SDK's limit of operations. */
+const MAX_TOTAL_WORD_COUNT = 100_000;
 const segmenter = new Intl.Segmenter(undefined, { granularity: "word" });
 
 function getText(inserts: Delta): string {
@@ -21,11 +24,8 @@ export function replaceChangedText(removed: Delta, inserted: Delta): Delta {
  */
 export function diffWords(removed: Delta, inserted: Delta): Delta {
   if (removed.ops.length === 0 || inserted.ops.length === 0) return replaceChangedText(removed, inserted);
-  const [oldLines, newLines] = [splitLines(getText(removed)), splitLines(getText(inserted))];
-  const ranges =
-    oldLines.length === newLines.length
-      ? oldLines.flatMap((line, index) => alignWords(line, newLines[index]!))
-      : alignWords(getText(removed), getText(inserted));
+  const budget = { wordCount: MAX_TOTAL_WORD_COUNT };
+  const ranges = alignLines(getText(removed), getText(inserted)).flatMap((pair) => alignWords(pair, budget));
   const [readRemoved, readInserted] = [createReader(removed), createReader(inserted)];
   const edit = new Delta();
   for (const { oldLength, newLength } of ranges) {
@@ -35,10 +35,6 @@ export function diffWords(removed: Delta, inserted: Delta): Delta {
     if (change.ops.every((operation) => operation.retain)) edit.retain(oldLength - change.length());
   }
   return edit.chop();
-}
-
-function splitLines(text: string): string[] {
-  return text.split(/(?<=\n)/);
 }
 
 /** Returns a function that returns the next `length` code units of `inserts`. */
@@ -56,12 +52,16 @@ function createReader(inserts: Delta): (length: number) => Delta {
 }
 
 /** Splits both texts into consecutive ranges, each of which is unchanged, inserted or deleted as a whole. */
-function alignWords(oldText: string, newText: string): { oldLength: number; newLength: number }[] {
+function alignWords(
+  [oldText, newText]: TextPair,
+  budget: { wordCount: number },
+): { oldLength: number; newLength: number }[] {
   const wholeRange = { oldLength: oldText.length, newLength: newText.length };
-  if (oldText === newText) return [wholeRange];
+  if (oldText === newText || budget.wordCount <= 0) return [wholeRange];
   const splitWords = (text: string) => Array.from(segmenter.segment(text), ({ segment }) => segment);
   const [oldWords, newWords] = [splitWords(oldText), splitWords(newText)];
   if (oldWords.length + newWords.length > MAX_WORD_COUNT) return [wholeRange];
+  budget.wordCount -= oldWords.length + newWords.length;
   // `Delta.diff` compares code units, so each distinct word becomes one.
   const codes = new Map([...oldWords, ...newWords].map((word, index) => [word, String.fromCharCode(index + 1)]));
   const encodeWords = (words: string[]) => new Delta().insert(words.map((word) => codes.get(word)).join(""));

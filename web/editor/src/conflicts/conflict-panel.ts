@@ -2,10 +2,11 @@ import type { Conflict } from "@lattice-docs/client";
 import { TextSelection } from "prosemirror-state";
 import type { EditorContext } from "../app/context.js";
 import { createButton, createElement, throttleCalls } from "../app/dom.js";
-import { convertIndexToPosition } from "../binding/conversion.js";
-import { describeUsers, getUserName } from "./user-names.js";
+import { findScreenPosition } from "../binding/screen-positions.js";
+import { showKeepAllDialog } from "./keep-all-dialog.js";
+import { renderPassage } from "./passage-view.js";
+import { describeUsers, UserNames } from "./user-names.js";
 
-const CONTEXT_LENGTH = 40;
 const REFRESH_INTERVAL_MILLIS = 250;
 /** A conflict cannot be resolved sooner after it appears, because that click was meant for what the panel showed before. */
 const MIN_DISPLAY_MILLIS = 800;
@@ -30,7 +31,15 @@ class ConflictPanel {
   readonly #users = createElement("p", { className: "conflict-users" });
   readonly #keepButton = createButton("Keep as it reads", () => this.#resolveConflict(undefined));
   readonly #wordings = createElement("div", {});
-  readonly #nextButton = createButton("Next", () => this.#showNext());
+  readonly #keepAllButton = createButton("Keep all…", () => showKeepAllDialog(this.#context));
+  readonly #listActions = createElement(
+    "div",
+    { className: "conflict-actions" },
+    createButton("Previous", () => this.#showNeighbor(-1)),
+    createButton("Next", () => this.#showNeighbor(1)),
+    this.#keepAllButton,
+  );
+  readonly #userNames: UserNames;
   #conflict: Conflict | undefined;
   #conflictIndex = 0;
   #knownIds = new Set<string>();
@@ -41,14 +50,14 @@ class ConflictPanel {
 
   constructor(context: EditorContext) {
     this.#context = context;
+    this.#userNames = new UserNames(context, () => this.#render());
     const actions = createElement(
       "div",
       { className: "conflict-actions" },
       createButton("Show in text", () => this.#revealPassage()),
       this.#keepButton,
-      this.#nextButton,
     );
-    this.element.append(this.#title, this.#passage, this.#users, this.#wordings, actions);
+    this.element.append(this.#title, this.#passage, this.#users, this.#wordings, actions, this.#listActions);
     // The second press of a double click meets the next conflict, and must not take the focus from the text.
     this.element.addEventListener("mousedown", (event) => {
       if (this.#displayTimerId !== undefined) event.preventDefault();
@@ -83,26 +92,20 @@ class ConflictPanel {
     if (conflict === undefined) return;
     const isResolvable = binding.view.editable && this.#displayTimerId === undefined;
     this.#keepButton.disabled = !isResolvable;
+    this.#keepAllButton.disabled = !binding.view.editable;
     this.#users.hidden = conflict.wordings.length >= conflict.users.length;
     if (!this.#users.hidden)
-      setText(this.#users, `${describeUsers(conflict.users.map((user) => getUserName(liveDocument, user)))}.`);
+      setText(this.#users, `${describeUsers(conflict.users.map((user) => this.#userNames.getName(user)))}.`);
     const counter = conflicts.length > 1 ? ` (${this.#conflictIndex + 1} of ${conflicts.length})` : "";
     setText(this.#title, `Conflicting changes${counter}`);
-    this.#nextButton.hidden = conflicts.length < 2;
-    const before = liveDocument.getText(Math.max(conflict.start - CONTEXT_LENGTH, 0), conflict.start);
-    const after = liveDocument.getText(conflict.end, conflict.end + CONTEXT_LENGTH);
-    this.#passage.replaceChildren(
-      "It now reads: ",
-      before.slice(before.lastIndexOf("\n") + 1),
-      createElement("mark", {}, conflict.text === "" ? "(nothing)" : conflict.text),
-      after.split("\n")[0]!,
-    );
+    this.#listActions.hidden = conflicts.length < 2;
+    this.#passage.replaceChildren("It now reads: ", ...renderPassage(liveDocument, conflict));
     // The rows are reused, so that a button survives from the press of a mouse button to its release.
     const rows = this.#wordings.children;
     while (rows.length > conflict.wordings.length) rows[rows.length - 1]!.remove();
     for (const [index, { user, text }] of conflict.wordings.entries()) {
       const row = rows[index] ?? this.#wordings.appendChild(this.#createWordingRow(index));
-      setText(row.querySelector("span")!, `${getUserName(liveDocument, user)} ${text === "" ? "deleted it" : "wrote"}`);
+      setText(row.querySelector("span")!, `${this.#userNames.getName(user)} ${text === "" ? "deleted it" : "wrote"}`);
       setText(row.querySelector("q")!, text);
       row.querySelector("button")!.disabled = !isResolvable;
     }
@@ -132,9 +135,9 @@ class ConflictPanel {
     binding.view.focus();
   }
 
-  #showNext(): void {
+  #showNeighbor(direction: 1 | -1): void {
     const conflicts = this.#context.liveDocument.getConflicts();
-    this.#conflict = conflicts[(this.#conflictIndex + 1) % conflicts.length];
+    this.#conflict = conflicts.at((this.#conflictIndex + direction) % conflicts.length);
     this.#revealPassage();
   }
 
@@ -143,7 +146,7 @@ class ConflictPanel {
     if (this.#conflict === undefined) return;
     const { view } = this.#context.binding;
     const { doc, tr: transaction } = view.state;
-    const selection = TextSelection.create(doc, convertIndexToPosition(doc, this.#conflict.end));
+    const selection = TextSelection.create(doc, findScreenPosition(view.state, this.#conflict.end));
     view.focus();
     view.dispatch(transaction.setSelection(selection).scrollIntoView());
   }

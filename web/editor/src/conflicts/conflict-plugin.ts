@@ -4,7 +4,8 @@ import { type EditorState, Plugin, type PluginView, type Transaction } from "pro
 import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
 import { CATCHES_UP } from "../binding/remote-transaction.js";
-import { getUserName } from "./user-names.js";
+import { findScreenIndex } from "../binding/screen-positions.js";
+import { findUserName } from "./user-names.js";
 
 const OVERLAP_DISPLAY_MILLIS = 4000;
 const graphemeSegmenter = new Intl.Segmenter();
@@ -103,9 +104,17 @@ class ConflictHighlighter implements PluginView {
     this.#decoratedDoc = doc;
     this.#expectsRendering = false;
     return [
-      ...conflicts.map((conflict) => Decoration.inline(...convertRange(doc, conflict), { class: "lattice-conflict" })),
+      ...conflicts.map((conflict) =>
+        Decoration.inline(...this.#convertRange(doc, conflict), { class: "lattice-conflict" }),
+      ),
       ...overlapDecorations,
     ];
+  }
+
+  /** `doc` is the content that the render buffer applies to. */
+  #convertRange(doc: Node, { start, end }: Pick<Overlap, "start" | "end">): [from: number, to: number] {
+    const { state } = this.#view;
+    return convertRange(doc, findScreenIndex(state, start), findScreenIndex(state, end));
   }
 
   #cancelUpdate(): void {
@@ -136,9 +145,9 @@ class ConflictHighlighter implements PluginView {
   }
 
   #createOverlapDecorations(doc: Node, overlap: Overlap): Decoration[] {
-    const [from, to] = convertRange(doc, overlap);
+    const [from, to] = this.#convertRange(doc, overlap);
     const spec = { endsAtMillis: performance.now() + OVERLAP_DISPLAY_MILLIS, inclusiveEnd: true };
-    const label = `${getUserName(this.#liveDocument, overlap.user)} also changed this`;
+    const label = `${findUserName(this.#liveDocument, overlap.user) ?? overlap.user} also changed this`;
     clearTimeout(this.#expiryTimerId);
     this.#expiryTimerId = window.setTimeout(() => this.#scheduleUpdate(), OVERLAP_DISPLAY_MILLIS + 1);
     // Formats split a passage into several elements, of which only the first gets the label.
@@ -151,7 +160,7 @@ class ConflictHighlighter implements PluginView {
 }
 
 /** An empty passage is shown by the words on both sides of it. */
-function convertRange(doc: Node, { start, end }: Pick<Overlap, "start" | "end">): [from: number, to: number] {
+function convertRange(doc: Node, start: number, end: number): [from: number, to: number] {
   const [from, to] = [convertIndexToPosition(doc, start), convertIndexToPosition(doc, end)];
   if (from < to) return expandToGraphemes(doc, from, to);
   const { nodeBefore, nodeAfter } = doc.resolve(from);

@@ -3,6 +3,7 @@ import { Plugin, type PluginView } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { findGroup } from "../binding/child-groups.js";
 import { convertIndexToPosition, convertPositionToIndex } from "../binding/conversion.js";
+import { findScreenIndex } from "../binding/screen-positions.js";
 import { getParticipantColor, getParticipantName } from "./participant-color.js";
 
 const MAX_DRAWN_CURSORS = 40;
@@ -84,11 +85,18 @@ class RemoteCursorOverlay implements PluginView {
     // All measurements precede all writes, so that the browser computes the layout once.
     const visibleRange = this.#findVisibleRange();
     const shapes = participants
-      .filter(({ selection }) => selection !== null && clipSelection(selection, visibleRange) !== null)
+      .filter(({ selection }) => selection !== null)
+      .map((participant) => ({ participant, selection: this.#findScreenSelection(participant.selection!) }))
+      .filter(({ selection }) => clipSelection(selection, visibleRange) !== null)
       .slice(0, MAX_DRAWN_CURSORS)
-      .flatMap((participant) => this.#measureShapes(participant, participant.selection!, visibleRange));
+      .flatMap(({ participant, selection }) => this.#measureShapes(participant, selection, visibleRange));
     const origin = this.#overlay.getBoundingClientRect();
     this.#renderShapes(shapes, origin);
+  }
+
+  #findScreenSelection({ anchor, head }: Selection): Selection {
+    const { state } = this.#view;
+    return { anchor: findScreenIndex(state, anchor), head: findScreenIndex(state, head) };
   }
 
   #renderShapes(shapes: readonly Shape[], origin: DOMRect): void {

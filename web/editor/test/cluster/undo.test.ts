@@ -90,3 +90,22 @@ test.for(["link dialog", "version preview"])(
     await scenario.expectConvergence(editor, "Pay 500\n");
   },
 );
+
+test.for([
+  { gesture: "start", keys: ["ArrowUp", "Mod+z"], expected: "one\nXtwo\nthree\n" },
+  { gesture: "start", keys: ["Mod+z", "Mod+y"], expected: "one\n\nXtwo\nthree\n" },
+  { gesture: "start", keys: ["Mod+z", "Mod+y", "Mod+z"], expected: "one\nXtwo\nthree\n" },
+  { gesture: "start", keys: ["ArrowUp", "Enter", "Mod+z", "Mod+z"], expected: "one\nXtwo\nthree\n" },
+  { gesture: "end", keys: ["Mod+End", "Mod+z"], expected: "oneX\ntwo\nthree\n" },
+  { gesture: "end", keys: ["Mod+z", "Mod+y"], expected: "one\nX\ntwo\nthree\n" },
+])(
+  "after Enter at a line's $gesture and $keys, the caret is where that step left it",
+  async ({ gesture, keys, expected }, { scenario }) => {
+    const { editor } = await scenario.start("one\ntwo\nthree\n");
+    await editor.select(gesture === "start" ? 4 : 3);
+
+    await editor.press("Enter", ...keys, "X");
+
+    await scenario.expectConvergence(editor, expected);
+  },
+);

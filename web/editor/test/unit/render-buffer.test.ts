@@ -54,3 +54,24 @@ test("the changes outside a line leave it intact, and the rest completes the edi
     PROPERTY_OPTIONS,
   );
 });
+
+test("each character on screen that the buffer retains is found from its index in the SDK's copy", () => {
+  fc.assert(
+    fc.property(contentsAndEdit, ([screen, edit]) => {
+      // Each element is the index on screen of a character in the copy, or null for a buffered one.
+      const screenIndexes: (number | null)[] = Array.from({ length: screen.length() }, (_, index) => index);
+      let index = 0;
+      for (const operation of edit.ops) {
+        const length = Delta.Op.length(operation);
+        if (operation.insert) screenIndexes.splice(index, 0, ...Array<null>(length).fill(null));
+        if (operation.delete) screenIndexes.splice(index, length);
+        else index += length;
+      }
+      const buffer = createBuffer(edit);
+      screenIndexes.forEach((screenIndex, copyIndex) => {
+        if (screenIndex !== null) expect(buffer.findScreenIndex(copyIndex + 1)).toBe(screenIndex + 1);
+      });
+    }),
+    PROPERTY_OPTIONS,
+  );
+});

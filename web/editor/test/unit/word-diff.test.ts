@@ -38,3 +38,29 @@ test("corrections at both ends of a long contract retain everything between them
       .delete(3),
   );
 });
+
+test("a revision of a long contract that adds, removes and moves clauses retains its other words", () => {
+  const clauses = Array.from({ length: 5000 }, (_, index) => `Clause ${index} binds the Supplier for a year.\n\n`);
+  const revised = [clauses.at(-1)!, ...clauses.slice(0, -1)]
+    .with(2000, clauses[1999]!.replace("year", "month"))
+    .toSpliced(3000, 2)
+    .toSpliced(4000, 0, "New.\n\n");
+
+  const edit = diffTexts(clauses.join(""), revised.join(""));
+
+  expect(new Delta().insert(clauses.join("")).compose(edit)).toEqual(new Delta().insert(revised.join("")));
+  expect(edit.ops.flatMap(({ insert }) => (insert as string | undefined)?.trim() ?? [])).toEqual([
+    clauses.at(-1)!.trim(),
+    "month",
+    "New.",
+  ]);
+});
+
+test("a revision of every line of a very long text has a bounded number of operations", () => {
+  const createText = (word: string) => `a ${word} b c d e f g h ${word} i j k l m n o p ${word} q\n`.repeat(50_000);
+
+  const edit = diffTexts(createText("old"), createText("new"));
+
+  expect(edit.ops.length).toBeLessThan(50_000);
+  expect(new Delta().insert(createText("old")).compose(edit)).toEqual(new Delta().insert(createText("new")));
+});

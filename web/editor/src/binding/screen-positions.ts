@@ -1,0 +1,19 @@
+import { type EditorState, Plugin, PluginKey } from "prosemirror-state";
+import { convertIndexToPosition } from "./conversion.js";
+import type { RenderBuffer } from "./render-buffer.js";
+
+const renderBufferKey = new PluginKey<RenderBuffer>("renderBuffer");
+
+/** Gives other plugins access to `buffer`, through the functions of this module. */
+export function createRenderBufferPlugin(buffer: RenderBuffer): Plugin {
+  return new Plugin({ key: renderBufferKey, state: { init: () => buffer, apply: () => buffer } });
+}
+
+/** Converts an index in the SDK's copy, which may have edits that `state` lacks, to an index in `state.doc`. */
+export function findScreenIndex(state: EditorState, copyIndex: number): number {
+  return renderBufferKey.getState(state)?.findScreenIndex(copyIndex) ?? copyIndex;
+}
+
+export function findScreenPosition(state: EditorState, copyIndex: number): number {
+  return convertIndexToPosition(state.doc, findScreenIndex(state, copyIndex));
+}

@@ -1,0 +1,15 @@
+import type { Conflict, LatticeDocument } from "@lattice-docs/client";
+import { createElement } from "../app/dom.js";
+
+const CONTEXT_LENGTH = 40;
+
+/** Returns the passage of `conflict` in a `<mark>`, between the adjacent text of its lines. */
+export function renderPassage(liveDocument: LatticeDocument, { start, end, text }: Conflict): (Node | string)[] {
+  const before = liveDocument.getText(Math.max(start - CONTEXT_LENGTH, 0), start);
+  const after = liveDocument.getText(end, end + CONTEXT_LENGTH);
+  return [
+    before.slice(before.lastIndexOf("\n") + 1),
+    createElement("mark", {}, text === "" ? "(nothing)" : text),
+    after.split("\n")[0]!,
+  ];
+}
