@@ -1,4 +1,5 @@
 import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
+import { getEditingTimeMillis } from "../binding/editing-clock.js";
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
 import { formatHash, hideTokenWhilePrinting, parseEditorLink } from "./editor-link.js";
@@ -32,7 +33,7 @@ function hasCode(error: unknown, code: string): boolean {
 
 /** Rejects at once if the token has expired, where the SDK would keep asking for another until its timeout. */
 function openDocument(client: LatticeClient, token: AccessToken): Promise<LatticeDocument> {
-  const opening = client.openDocument(token.link.documentId);
+  const opening = client.openDocument(token.link.documentId, { getEditingTimeMillis });
   const verification = token.verifyToken(token.value).catch((error: unknown) => {
     if (hasCode(error, "token_expired")) throw error;
   });

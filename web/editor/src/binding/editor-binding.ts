@@ -1,4 +1,4 @@
-import { type Change, Delta, type LatticeDocument, LatticeError } from "@lattice-docs/client";
+import { type Change, Delta, type LatticeDocument, LatticeError, type UndisplayedChange } from "@lattice-docs/client";
 import { keymap } from "prosemirror-keymap";
 import type { Node } from "prosemirror-model";
 import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
@@ -13,6 +13,7 @@ import {
   isLineStart,
 } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
+import { getEditingTimeMillis } from "./editing-clock.js";
 import { EnterHistory } from "./enter-history.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { PointerTracker } from "./pointer-tracker.js";
@@ -22,9 +23,9 @@ import { CATCHES_UP, createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { createRenderBufferPlugin } from "./screen-positions.js";
 import { preserveVisibleText } from "./scroll-anchor.js";
-import { convertLocalTransform } from "./transaction-to-delta.js";
+import { SourceTracker } from "./source-tracker.js";
+import { convertLocalTransform, isDomChange } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
-import { findNearestUser, type UndisplayedChange } from "./undisplayed-changes.js";
 import { isTyping, UndoGrouping } from "./undo-grouping.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
@@ -60,12 +61,13 @@ export class EditorBinding {
   readonly #enterHistory = new EnterHistory();
   readonly #pointerTracker: PointerTracker;
   readonly #readOnlyGuard: ReadOnlyGuard;
+  readonly #sourceTracker: SourceTracker;
   readonly #updateListeners = new Set<UpdateListener>();
   readonly #unsubscribers: (() => void)[];
   /** The buffered changes. Those that a local edit or a partial rendering has transformed are one change. */
   #undisplayedChanges: UndisplayedChange[] = [];
   #frameRequestId: number | null = null;
-  #lastEditMillis = 0;
+  #lastEditMillis = -Infinity;
 
   constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
     this.#liveDocument = liveDocument;
@@ -94,6 +96,9 @@ export class EditorBinding {
     });
     this.#pointerTracker = new PointerTracker(this.view.dom);
     this.#readOnlyGuard = new ReadOnlyGuard(this.view);
+    this.#sourceTracker = new SourceTracker(this.view, liveDocument.id, (start, end) =>
+      liveDocument.captureSource(start, end, this.#undisplayedChanges),
+    );
     const refreshEditable = () => this.#updateState(this.view.state, []);
     this.#unsubscribers = [
       liveDocument.on("change", (change) => this.#handleChange(change)),
@@ -102,6 +107,7 @@ export class EditorBinding {
       liveDocument.on("frozen", refreshEditable),
       liveDocument.on("error", refreshEditable),
     ];
+    this.#declareDisplayedSeq();
     this.#publishSelection();
   }
 
@@ -112,6 +118,7 @@ export class EditorBinding {
   }
 
   undo(): void {
+    this.#sourceTracker.forgetCut();
     this.#applySdkEdit(() => this.#liveDocument.undo());
   }
 
@@ -131,6 +138,7 @@ export class EditorBinding {
     if (this.#frameRequestId !== null) cancelAnimationFrame(this.#frameRequestId);
     this.#pointerTracker.destroy();
     this.#readOnlyGuard.destroy();
+    this.#sourceTracker.destroy();
     this.view.destroy();
   }
 
@@ -161,12 +169,17 @@ export class EditorBinding {
     const { state, transactions } = this.view.state.applyTransaction(rootTransaction);
     const followsRemoteEnter = (index: number) =>
       this.#remoteEnters.hasCaretAt(this.#buffer.transformIndex(index), this.#liveDocument.getParticipants());
+    // An external paste over a selection is often a revision of it, to which other users' concurrent edits should apply.
+    const retainsWords = (transaction: Transaction) =>
+      isDomChange(transaction) || this.#sourceTracker.isExternalPaste(transaction);
     const edit = composeDeltas(
-      transactions.map((transaction) => convertLocalTransform(transaction, followsRemoteEnter)),
+      transactions.map((transaction) =>
+        convertLocalTransform(transaction, retainsWords(transaction), followsRemoteEnter),
+      ),
     );
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
-    if (hasEdit) this.#lastEditMillis = rootTransaction.time;
+    if (hasEdit) this.#lastEditMillis = getEditingTimeMillis();
     const oldState = this.view.state;
     const hasMovedSelection = !state.selection.eq(oldState.selection);
     const hasChangedLineCount = state.doc.childCount !== oldState.doc.childCount;
@@ -185,17 +198,18 @@ export class EditorBinding {
       insertsFirst ||
       this.#followsOwnTyping(insertIndex) ||
       (appendsToLastLine(transaction, insertIndex) && this.#buffer.startsLineAt(insertIndex));
-    const nearestUser = this.#findNearestUser();
+    // Acknowledgements advance `seq` without a change.
+    this.#declareDisplayedSeq();
+    const source = this.#sourceTracker.takeSources(transaction, screenEdit);
     this.#buffer.rebase(doc, screenEdit, hasPriority, (rebasedEdit) => {
-      if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
       const changes = this.#undisplayedChanges;
       const rebased = changes.length > 0 ? { original: screenEdit, changes } : undefined;
       // The document's "rejected" and "error" events report an edit that is not saved.
-      this.#liveDocument.submit(edit, { undo, rebased, insertsFirst }).catch(() => {});
+      this.#liveDocument.submit(edit, { undo, rebased, insertsFirst, source }).catch(() => {});
     });
-    this.#mergeUndisplayedChanges(nearestUser);
+    this.#mergeUndisplayedChanges();
   }
 
   #followsOwnTyping(screenIndex: number): boolean {
@@ -255,10 +269,18 @@ export class EditorBinding {
   }
 
   #render(): void {
-    if (this.#buffer.editCount === 0) {
-      this.#undisplayedChanges = [];
-      return;
-    }
+    if (this.#buffer.editCount > 0) this.#renderBuffer();
+    this.#declareDisplayedSeq();
+  }
+
+  /** Tells the SDK what the user can have seen, which decides what the next edits are concurrent with. */
+  #declareDisplayedSeq(): void {
+    if (this.#buffer.editCount > 0) return;
+    this.#undisplayedChanges = [];
+    this.#liveDocument.setDisplayedSeq(this.#liveDocument.seq);
+  }
+
+  #renderBuffer(): void {
     // The browser reports a caret movement in a later task, which a frame may precede. The update
     // would then restore the old selection, so ProseMirror must read the current one first.
     if (this.view.hasFocus()) this.view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
@@ -267,12 +289,11 @@ export class EditorBinding {
     else this.#renderEdit(this.#buffer.takeAll());
   }
 
-  /** `nearestUser` is credited with what remains in the buffer. */
-  #renderEdit(delta: Delta, nearestUser?: string): void {
-    this.#mergeUndisplayedChanges(nearestUser);
+  #renderEdit(delta: Delta): void {
+    this.#mergeUndisplayedChanges();
     if (delta.ops.length === 0) return;
     const mayBeConcurrent =
-      this.#liveDocument.status !== "saved" || Date.now() - this.#lastEditMillis < CONCURRENCY_MILLIS;
+      this.#liveDocument.status !== "saved" || getEditingTimeMillis() - this.#lastEditMillis < CONCURRENCY_MILLIS;
     const transaction = createRemoteTransaction(
       this.view.state,
       delta,
@@ -285,16 +306,9 @@ export class EditorBinding {
     this.#publishSelection();
   }
 
-  /** Returns the user whose buffered change an edit at the caret is most likely to collide with. */
-  #findNearestUser(): string | undefined {
-    if (this.#undisplayedChanges.length === 0) return undefined;
-    const { doc, selection } = this.view.state;
-    return findNearestUser(this.#undisplayedChanges, convertPositionToIndex(doc, selection.head));
-  }
-
-  #mergeUndisplayedChanges(user: string | undefined): void {
-    const isEmpty = user === undefined || this.#buffer.editCount === 0;
-    this.#undisplayedChanges = isEmpty ? [] : [{ delta: this.#buffer.composeEdits(), user }];
+  #mergeUndisplayedChanges(): void {
+    const delta = this.#buffer.composeEdits();
+    this.#undisplayedChanges = delta.ops.length === 0 ? [] : [{ delta }];
   }
 
   /** Redrawing the line that an input method is composing in can end or corrupt the composition. */
@@ -302,10 +316,9 @@ export class EditorBinding {
     const { doc, selection } = this.view.state;
     const startIndex = convertPositionToIndex(doc, selection.$from.start());
     const newlineIndex = convertPositionToIndex(doc, selection.$to.end());
-    const nearestUser = this.#findNearestUser();
     // ProseMirror may reuse the element of any line between two changes, so each side gets an update of its own.
-    this.#renderEdit(this.#buffer.takeOutsideLine(0, newlineIndex), nearestUser);
-    this.#renderEdit(this.#buffer.takeOutsideLine(startIndex, newlineIndex), nearestUser);
+    this.#renderEdit(this.#buffer.takeOutsideLine(0, newlineIndex));
+    this.#renderEdit(this.#buffer.takeOutsideLine(startIndex, newlineIndex));
   }
 
   #applyWithoutSubmitting(transaction: Transaction): void {

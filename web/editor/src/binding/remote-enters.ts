@@ -1,4 +1,5 @@
 import type { Change, Participant } from "@lattice-docs/client";
+import { getEditingTimeMillis } from "./editing-clock.js";
 
 /** A remote edit within this time of a local one may have been made without it. */
 export const CONCURRENCY_MILLIS = 2000;
@@ -13,7 +14,7 @@ export class RemoteEnters {
   handleChange({ clientId, delta }: Change): void {
     if (!delta.ops.some(({ insert }) => (insert as string | undefined)?.endsWith("\n"))) return;
     this.#removeExpiredEnters();
-    this.#enters.push({ clientId, timeMillis: Date.now() });
+    this.#enters.push({ clientId, timeMillis: getEditingTimeMillis() });
   }
 
   /** Returns whether one of these clients has its caret at `index` of the SDK's copy. */
@@ -26,7 +27,7 @@ export class RemoteEnters {
   }
 
   #removeExpiredEnters(): void {
-    const nowMillis = Date.now();
+    const nowMillis = getEditingTimeMillis();
     this.#enters = this.#enters.filter(({ timeMillis }) => nowMillis - timeMillis < CONCURRENCY_MILLIS);
   }
 }

@@ -22,16 +22,26 @@ interface ChangedRange {
 
 /** Returns the edit that `transform` makes. The edit never deletes or follows the final newline. */
 export function convertTransformToDelta(transform: Transform): Delta {
-  return convertLocalTransform(transform, () => false);
+  return convertLocalTransform(transform, isDomChange(transform), () => false);
 }
 
-/** Like `convertTransformToDelta`, but adds no empty line at an index for which `followsRemoteEnter` is true. */
-export function convertLocalTransform(transform: Transform, followsRemoteEnter: (index: number) => boolean): Delta {
+/** ProseMirror reads all changes of one DOM mutation, such as two corrected typos, as one replacement. */
+export function isDomChange(transform: Transform): boolean {
+  return transform instanceof Transaction && transform.getMeta("uiEvent") === "input";
+}
+
+/**
+ * Like `convertTransformToDelta`, but adds no empty line at an index for which `followsRemoteEnter` is true.
+ *
+ * @param retainsWords whether a replacement retains the words that it does not change
+ */
+export function convertLocalTransform(
+  transform: Transform,
+  retainsWords: boolean,
+  followsRemoteEnter: (index: number) => boolean,
+): Delta {
   const docs = [...transform.docs, transform.doc];
-  // ProseMirror reads all changes of one DOM mutation, such as two corrected typos, as one replacement.
-  // A paste over a selection is often a revision of it.
-  const uiEvent: unknown = transform instanceof Transaction && transform.getMeta("uiEvent");
-  const diff = uiEvent === "input" || uiEvent === "paste" ? diffWords : replaceChangedText;
+  const diff = retainsWords ? diffWords : replaceChangedText;
   return composeDeltas(
     transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!, diff, followsRemoteEnter)),
   );

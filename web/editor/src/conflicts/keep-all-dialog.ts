@@ -11,7 +11,8 @@ export function showKeepAllDialog({ liveDocument, binding }: EditorContext): voi
   const isListed = ({ id, text }: Conflict) => textsById.get(id) === text;
   const rows = conflicts.map((conflict) => createElement("li", {}, ...renderPassage(liveDocument, conflict)));
   const run = () => {
-    for (const { id } of liveDocument.getConflicts().filter(isListed)) binding.resolveConflict(id);
+    const listedConflicts = liveDocument.getConflicts().filter(isListed);
+    liveDocument.keepConflicts(listedConflicts.map(({ id }) => id));
   };
   showDialog({
     title: "Keep all as they read",
