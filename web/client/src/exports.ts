@@ -8,6 +8,7 @@ export {
   MAX_INSERTED_LENGTH,
   normalizeText,
 } from "./delta/schema.js";
+export { splitWords } from "./delta/words.js";
 export { getInsertedText } from "./document/rejection.js";
 export { LatticeError } from "./errors.js";
 export type * from "./history/types.js";

@@ -37,11 +37,6 @@ interface Attempt {
   readonly hasTimedOut?: boolean;
 }
 
-export interface RoutedRequestOptions extends RequestOptions {
-  /** Selects the first attempt's gateway, modulo their number. Default: a random one. */
-  firstUrlIndex?: number;
-}
-
 type AttemptSender = (signal: AbortSignal, slowUpload: SlowUpload | null) => Promise<Attempt>;
 
 /**
@@ -52,10 +47,10 @@ export async function sendRequest(
   runtime: Runtime,
   settings: Settings,
   path: string,
-  { method = "GET", body, signal, idempotent, firstUrlIndex }: RoutedRequestOptions & { signal: AbortSignal },
+  { method = "GET", body, signal, idempotent }: RequestOptions & { signal: AbortSignal },
 ): Promise<Response> {
   requireArgument(path.startsWith("/"), `path must start with "/", got ${JSON.stringify(path)}`);
-  const urls = firstUrlIndex === undefined ? shuffleItems(runtime, settings.urls) : settings.urls;
+  const urls = shuffleItems(runtime, settings.urls);
   let deadlineMillis = runtime.getTimeMillis() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
@@ -67,7 +62,7 @@ export async function sendRequest(
   let hasRestartedTimeout = false;
   let timeoutCount = 0;
   for (let failureCount = 0; ; failureCount++) {
-    const gatewayUrl = urls[((firstUrlIndex ?? 0) + failureCount) % urls.length]!;
+    const gatewayUrl = urls[failureCount % urls.length]!;
     const url = gatewayUrl + path;
     const headers = await createHeaders(runtime, settings, deadlineMillis - runtime.getTimeMillis(), signal).catch(
       (error: unknown) => {

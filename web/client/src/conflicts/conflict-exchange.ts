@@ -1,60 +1,49 @@
+import type { Edit } from "../delta/edit.js";
 import type { LatticeError } from "../errors.js";
-import type { RoutedRequestOptions } from "../http.js";
+import type { Declaration } from "../protocol/declaration-codec.js";
+import type { StoredMark } from "../storage/edit-store.js";
 import type { SyncState } from "../sync/sync-state.js";
-import type { Client } from "../types.js";
+import type { Client, RequestOptions } from "../types.js";
 import { Timer } from "../util/timer.js";
 import type { Mark, MarkChanges } from "./mark.js";
 
 const MIN_INTERVAL_MILLIS = 500;
 const RETRY_DELAY_MILLIS = 5000;
-/** A freeze waits only 4 s for a mark, of which its word may take 2 s to settle. */
-const HEDGE_INTERVAL_MILLIS = 700;
-const MAX_HEDGE_COUNT = 3;
 /** Repeating a request cannot help after these. */
 const PERMANENT_ERROR_CODES = ["malformed_request", "forbidden", "generation_mismatch"];
 
 interface ListResponse {
   seq: number;
-  /** A gateway of release 0.2.0 lists no `users`. */
-  conflicts: (Omit<Mark, "seq" | "users"> & Partial<Pick<Mark, "users">>)[];
+  conflicts: Omit<Mark, "seq">[];
 }
 
-/** Sends marks and dismissals to the server, and lists its conflicts, one request at a time. */
+/** Lists the server's conflicts, and sends what no declaration carries, one request at a time. */
 export class ConflictExchange {
   readonly #client: Pick<Client, "requestJson">;
   readonly #path: string;
   readonly #state: SyncState;
   readonly #onChanges: (changes: MarkChanges) => void;
-  readonly #onMarkSettled: () => void;
   readonly #timer: Timer;
-  readonly #hedgeTimer: Timer;
   readonly #closure = new AbortController();
-  /** For each ID, the mark to store, or null to dismiss it. */
-  readonly #writes = new Map<string, Mark | null>();
-  /** The dismissals that an undo or a restore can revert. */
-  readonly #revertedIds = new Set<string>();
+  /** For each conflict ID, the query of the request that dismisses it. */
+  readonly #dismissals = new Map<string, string>();
   /** The changes that the stream has delivered during the current listing, which apply after the list. */
   #laterChanges: MarkChanges[] | null = null;
   #needsList = false;
   #isRunning = false;
   #notBeforeMillis = 0;
-  #hedgeCount = 0;
-  #hedgeController = new AbortController();
 
   constructor(
     client: Pick<Client, "requestJson">,
     documentId: string,
     state: SyncState,
     onChanges: (changes: MarkChanges) => void,
-    onMarkSettled: () => void,
   ) {
     this.#timer = new Timer(state.runtime, () => void this.#runRequests());
-    this.#hedgeTimer = new Timer(state.runtime, () => this.#sendHedgedMark());
     this.#client = client;
     this.#path = `/v1/documents/${documentId}/conflicts`;
     this.#state = state;
     this.#onChanges = onChanges;
-    this.#onMarkSettled = onMarkSettled;
   }
 
   handleChanges(changes: MarkChanges): void {
@@ -67,42 +56,35 @@ export class ConflictExchange {
     this.scheduleRequests();
   }
 
-  listUnsentMarks(): Mark[] {
-    return [...this.#writes.values()].filter((mark) => mark !== null);
-  }
-
-  storeMark(mark: Mark): void {
-    this.#writes.set(mark.id, mark);
-    if (!this.#hedgeTimer.isPending) {
-      this.#hedgeController.abort();
-      this.#hedgeController = new AbortController();
-      this.#hedgeCount = 0;
-      this.#hedgeTimer.setDelay(HEDGE_INTERVAL_MILLIS);
+  /** Call when an edit of this copy, or a recovered one, is saved. */
+  handleSavedEdit(declaration: Declaration | null, edit: Edit): void {
+    for (const { conflictId, marksSeq } of declaration?.references?.dismissals ?? []) {
+      // Below feature level 5, the declaration was not sent.
+      if (!this.#state.sendsDeclarations) {
+        this.#dismissals.set(conflictId, `&seq=${marksSeq}${edit.isEmpty ? "" : "&reverted=true"}`);
+      }
+      // The owner reports no change if a later collision keeps the conflict open.
+      this.requestList();
     }
-    this.scheduleRequests();
-  }
-
-  dismissMark(id: string, isReverted: boolean): void {
-    if (isReverted) this.#revertedIds.add(id);
-    else this.#revertedIds.delete(id);
-    this.#writes.set(id, null);
-    this.scheduleRequests();
   }
 
   isDismissing(id: string): boolean {
-    return this.#writes.get(id) === null;
+    return this.#dismissals.has(id);
+  }
+
+  /** Stores a mark from the record of an SDK without declarations. Rejects if a later attempt may succeed. */
+  storeMark({ id, seq, start, end, users }: StoredMark): Promise<void> {
+    return this.#sendWrite(id, { method: "PUT", body: { seq, start, end, users } });
   }
 
   /** Requests need the generation, so they wait for the first snapshot. Call this after it. */
   scheduleRequests(): void {
-    const isDue = this.#needsList || this.#writes.size > 0;
-    if (!isDue || this.#isRunning || this.#state.seq === 0 || this.#closure.signal.aborted) return;
+    if (!this.#needsList || this.#isRunning || this.#state.seq === 0 || this.#closure.signal.aborted) return;
     this.#timer.setDeadline(this.#notBeforeMillis);
   }
 
   close(): void {
     this.#timer.cancel();
-    this.#hedgeTimer.cancel();
     this.#closure.abort();
   }
 
@@ -110,8 +92,11 @@ export class ConflictExchange {
     this.#isRunning = true;
     let delayMillis = MIN_INTERVAL_MILLIS;
     try {
-      for (const [id, mark] of this.#writes) await this.#sendWrite(id, mark);
-      if (this.#needsList) await this.#readList();
+      for (const [id, query] of this.#dismissals) {
+        await this.#sendWrite(id, { method: "DELETE" }, query);
+        if (this.#dismissals.get(id) === query) this.#dismissals.delete(id);
+      }
+      await this.#readList();
     } catch {
       delayMillis = RETRY_DELAY_MILLIS;
     }
@@ -120,35 +105,12 @@ export class ConflictExchange {
     this.scheduleRequests();
   }
 
-  /** The current request may wait in a paused gateway, so each gateway in turn gets the last mark. One open mark stops a freeze. */
-  #sendHedgedMark(): void {
-    const mark = this.listUnsentMarks().at(-1);
-    if (mark === undefined || this.#state.seq === 0) return;
-    const options = {
-      ...createMarkRequest(mark),
-      firstUrlIndex: this.#hedgeCount,
-      signal: this.#hedgeController.signal,
-    };
-    this.#sendRequest(`/${mark.id}`, options).catch(() => undefined);
-    if (++this.#hedgeCount < MAX_HEDGE_COUNT) this.#hedgeTimer.setDelay(HEDGE_INTERVAL_MILLIS);
-  }
-
-  async #sendWrite(id: string, mark: Mark | null): Promise<void> {
+  async #sendWrite(id: string, options: RequestOptions, query = ""): Promise<void> {
     try {
-      await this.#sendRequest(
-        `/${id}`,
-        mark === null ? { method: "DELETE" } : createMarkRequest(mark),
-        this.#revertedIds.has(id) ? "&reverted=true" : "",
-      );
+      await this.#sendRequest(`/${id}`, options, query);
     } catch (error) {
       if (!PERMANENT_ERROR_CODES.includes((error as LatticeError).code)) throw error;
-      // The list shows a conflict again whose dismissal was refused.
-      this.#needsList ||= mark === null;
     }
-    if (this.#writes.get(id) === mark) this.#writes.delete(id);
-    // A retraction may have been queued while its mark was being stored.
-    if (!this.#writes.has(id)) this.#revertedIds.delete(id);
-    if (mark !== null) this.#onMarkSettled();
   }
 
   async #readList(): Promise<void> {
@@ -156,7 +118,7 @@ export class ConflictExchange {
     this.#laterChanges = [];
     try {
       const { seq, conflicts } = await this.#sendRequest<ListResponse>("", {});
-      const marks = conflicts.map((mark) => ({ seq, users: mark.wordings.map(({ user }) => user), ...mark }));
+      const marks = conflicts.map((mark) => ({ ...mark, seq }));
       for (const changes of [{ seq, marks, removedIds: null }, ...this.#laterChanges]) this.#onChanges(changes);
     } catch (error) {
       this.#needsList = true;
@@ -166,13 +128,8 @@ export class ConflictExchange {
     }
   }
 
-  #sendRequest<Body>(subpath: string, options: RoutedRequestOptions, query = ""): Promise<Body> {
+  #sendRequest<Body>(subpath: string, options: RequestOptions, query = ""): Promise<Body> {
     const path = `${this.#path}${subpath}?generation=${this.#state.generation}${query}`;
-    const signal = options.signal ? AbortSignal.any([this.#closure.signal, options.signal]) : this.#closure.signal;
-    return this.#client.requestJson<Body>(path, { ...options, signal });
+    return this.#client.requestJson<Body>(path, { ...options, signal: this.#closure.signal });
   }
-}
-
-function createMarkRequest({ seq, start, end, users }: Mark): RoutedRequestOptions {
-  return { method: "PUT", body: { seq, start, end, users } };
 }

@@ -1,7 +1,6 @@
 import type { DeltaLike } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
-import { getHunks, type Hunk, type Range } from "../delta/hunks.js";
-import { hasFormatIn } from "./format-gaps.js";
+import { getHunks, listChangedRanges, type Range } from "../delta/hunks.js";
 
 /** An open conflict, with its range in the stored version `seq`. */
 export interface Mark extends Range {
@@ -11,35 +10,12 @@ export interface Mark extends Range {
   wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
 }
 
-/** A range of the local copy that becomes the mark `id` once the pending edits are saved. */
-export interface Collision extends Range {
-  readonly id: string;
-  /** The other user. */
-  readonly user: string;
-}
-
-/** The marks that a copy has made, and the server has yet to store. */
-export interface UnsentMarks {
-  readonly collisions: readonly Collision[];
-  readonly marks: readonly Mark[];
-}
-
 /** Marks that are new, changed or open again in version `seq`, and those that have ended. */
 export interface MarkChanges {
   readonly seq: number;
   readonly marks: readonly Mark[];
   /** Null for a whole list, which ends every other mark. */
   readonly removedIds: readonly string[] | null;
-}
-
-/** Returns a random integer from 1 to 2^53, in decimal. */
-export function createMarkId(): string {
-  return String((crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n) + 1n);
-}
-
-/** The range of `collision` must be in the stored version `seq`. */
-export function createMark({ id, user, start, end }: Collision, seq: number): Mark {
-  return { id, seq, start, end, users: [user], wordings: [] };
 }
 
 /** Moves `range` past `edit` as the owner does, by the rule under "Marks" in docs/protocol.md. */
@@ -64,8 +40,7 @@ export function transformMark(range: Range, edit: Edit): void {
 /** Moves `mark` past a logged edit. A choice would revert its change to the passage, so the owner must confirm the wordings. */
 export function advanceMark(mark: Mark, logged: Edit): void {
   const { start, end } = mark;
-  // Replacing exactly the range is a choice, or its undo.
-  const isInside = ({ from, to }: Hunk) => from < end && to > start && (from !== start || to !== end);
-  if (mark.wordings.length > 0 && (getHunks(logged).some(isInside) || hasFormatIn(logged, mark))) mark.wordings = [];
+  const isInside = (range: Range) => range.start < end && range.end > start;
+  if (mark.wordings.length > 0 && listChangedRanges(logged).some(isInside)) mark.wordings = [];
   transformMark(mark, logged);
 }

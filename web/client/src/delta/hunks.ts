@@ -1,4 +1,3 @@
-import { findPartitionIndex } from "../util/binary-search.js";
 import { type Edit, getOpLength } from "./edit.js";
 
 /** A maximal part of an edit without a retain: it replaces `[from, to)` of the base by `text`. */
@@ -30,19 +29,19 @@ export function getHunks(edit: Edit): Hunk[] {
   return hunks;
 }
 
-/** Like `Edit.transformPosition` for the edit with `hunks`, in O(log n). */
-export function transformIndex(hunks: readonly Hunk[], index: number, staysBeforeInsert = true): number {
-  const hunk = hunks[findPartitionIndex(hunks, ({ from }) => from < index + (staysBeforeInsert ? 0 : 1)) - 1];
-  return hunk === undefined ? index : hunk.resultIndex + hunk.text.length + Math.max(index - hunk.to, 0);
-}
-
 export interface Range {
   start: number;
   end: number;
 }
 
-/** Moves `range` past `edit`. Text that is inserted at either end stays outside it. */
-export function transformRange(range: Range, edit: Edit): void {
-  range.end = edit.transformPosition(range.end);
-  range.start = Math.min(edit.transformPosition(range.start, false), range.end);
+/** Returns the ranges of the base that `edit` deletes or formats, and an empty one for each insert, in order. */
+export function listChangedRanges(edit: Edit): Range[] {
+  const ranges: Range[] = [];
+  let index = edit.index;
+  for (const op of edit.ops) {
+    const start = index;
+    if (op.insert === undefined) index += getOpLength(op);
+    if (op.retain === undefined || op.attributes !== undefined) ranges.push({ start, end: index });
+  }
+  return ranges;
 }

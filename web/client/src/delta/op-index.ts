@@ -15,7 +15,6 @@ export interface Checkpoint {
 interface OpIndex {
   /** In order, from `FIRST_CHECKPOINT`. */
   readonly checkpoints: readonly Checkpoint[];
-  readonly mayHaveFormat: boolean;
   /** Whether `replaceOps` has made the array, and only one edit has it. */
   isExclusive: boolean;
 }
@@ -33,11 +32,6 @@ export function findCheckpoint(ops: readonly Op[], key: keyof Checkpoint, value:
 /** Returns where the op at `opIndex` starts, which may be `ops.length`. */
 export function locateOp(ops: readonly Op[], opIndex: number): Checkpoint {
   return advanceCheckpoint(ops, findCheckpoint(ops, "opIndex", opIndex), opIndex);
-}
-
-/** Returns false only if no retain of `ops` has attributes. */
-export function mayHaveFormat(ops: readonly Op[]): boolean {
-  return ops.length <= CHECKPOINT_OP_COUNT ? ops.some(isFormat) : getOpIndex(ops).mayHaveFormat;
 }
 
 /** Call before a second edit takes `ops`, so that `replaceOps` does not modify it. */
@@ -70,16 +64,8 @@ export function replaceOps(ops: readonly Op[], start: number, end: number, repla
       offset: offset - later[0]!.offset + next.offset,
     });
   }
-  indexesByOps.set(result, {
-    checkpoints,
-    mayHaveFormat: index.mayHaveFormat || replacement.some(isFormat),
-    isExclusive: true,
-  });
+  indexesByOps.set(result, { checkpoints, isExclusive: true });
   return result;
-}
-
-function isFormat({ retain, attributes }: Op): boolean {
-  return retain !== undefined && attributes !== undefined;
 }
 
 function getOpIndex(ops: readonly Op[]): OpIndex {
@@ -87,7 +73,7 @@ function getOpIndex(ops: readonly Op[]): OpIndex {
   if (index === undefined) {
     const checkpoints = [FIRST_CHECKPOINT];
     appendCheckpoints(checkpoints, ops, ops.length);
-    indexesByOps.set(ops, (index = { checkpoints, mayHaveFormat: ops.some(isFormat), isExclusive: false }));
+    indexesByOps.set(ops, (index = { checkpoints, isExclusive: false }));
   }
   return index;
 }

@@ -1,36 +1,40 @@
+import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Delta } from "../delta/delta.js";
-import type { Edit } from "../delta/edit.js";
 import type { Change } from "../types.js";
 
 /** Builds its `Delta` only if a listener asks for it. */
 export class LazyChange implements Change {
-  readonly #edit: Edit;
+  readonly #located: LocatedEdit;
   #delta: Delta | null = null;
 
   constructor(
     readonly source: Change["source"],
-    edit: Edit,
+    located: LocatedEdit,
     readonly seq: number,
     readonly user: string,
     readonly clientId: string,
   ) {
-    this.#edit = edit;
+    this.#located = located;
   }
 
   get delta(): Delta {
-    return (this.#delta ??= this.#edit.toDelta());
+    return (this.#delta ??= this.#located.edit.toDelta());
   }
 
   get insertedLength(): number {
-    return this.#edit.insertedLength;
+    return this.#located.edit.insertedLength;
   }
 
   get deletedLength(): number {
-    return this.#edit.deletedLength;
+    return this.#located.edit.deletedLength;
   }
 
   transformPosition(index: number): number {
-    return this.#edit.transformPosition(index);
+    return this.#located.edit.transformPosition(index);
+  }
+
+  getLocatedEdit(): LocatedEdit {
+    return this.#located;
   }
 
   toJSON(): object {

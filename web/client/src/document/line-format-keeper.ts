@@ -4,7 +4,6 @@ import { readEditedRange } from "../delta/edited-range.js";
 import { getHunks, type Range } from "../delta/hunks.js";
 import { changesLines, computeLineFormatRepair, readChangedLines } from "../delta/line-format-repair.js";
 import { getRunText } from "../delta/runs.js";
-import { WATCH_MILLIS } from "../sync/originals.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { LocalCopy } from "./local-copy.js";
 
@@ -16,6 +15,8 @@ export interface LineFormatResult {
 
 /** Composing an edit with more ops for each entry that changes lines would make the copy fall behind. */
 const MAX_COMPOSED_OP_COUNT = 256;
+/** For this long, other users may not have seen a newline that this client has logged. */
+const UNSEEN_SPLIT_MILLIS = 2000;
 const NO_REPAIR: LineFormatResult = { repair: null, uncertainRange: null };
 
 /** Finds the edit that keeps line formats with their text when a remote entry passes the pending edits. */
@@ -23,6 +24,7 @@ export class LineFormatKeeper {
   isEnabled = false;
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
+  readonly #getTimeMillis: () => number;
   /** The pending edits before their transformation, if the current entry may need a repair. */
   #localEdits: Edit[] | null = null;
   /** The result of `changesLines` for pending edits. No transformation makes it true. */
@@ -32,7 +34,8 @@ export class LineFormatKeeper {
   /** The last newline that this client has logged. `lineStart` follows it in the stored content. */
   #lastSplit: { lineStart: number; readonly loggedAtMillis: number } | null = null;
 
-  constructor(state: SyncState, copy: LocalCopy) {
+  constructor(state: SyncState, copy: LocalCopy, getTimeMillis: () => number) {
+    this.#getTimeMillis = getTimeMillis;
     this.#state = state;
     this.#copy = copy;
   }
@@ -85,7 +88,7 @@ export class LineFormatKeeper {
     const split = getHunks(logged).findLast(({ text }) => text.includes("\n"));
     if (split === undefined) return;
     const lineStart = split.resultIndex + split.text.lastIndexOf("\n") + 1;
-    this.#lastSplit = { lineStart, loggedAtMillis: performance.now() };
+    this.#lastSplit = { lineStart, loggedAtMillis: this.#getTimeMillis() };
   }
 
   /**
@@ -94,7 +97,7 @@ export class LineFormatKeeper {
    */
   #followsRecentSplit({ index, baseLength }: Edit): boolean {
     const split = this.#lastSplit;
-    if (split === null || performance.now() - split.loggedAtMillis > WATCH_MILLIS) return false;
+    if (split === null || this.#getTimeMillis() - split.loggedAtMillis > UNSEEN_SPLIT_MILLIS) return false;
     if (index <= split.lineStart) return index + baseLength >= split.lineStart;
     return !getRunText(this.#copy.getStoredContent().readRange(split.lineStart, index)).includes("\n");
   }

@@ -1,6 +1,5 @@
 import { ConflictList } from "../conflicts/conflict-list.js";
-import type { Mark, UnsentMarks } from "../conflicts/mark.js";
-import type { RestoredRange } from "../conflicts/restored-ranges.js";
+import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { prepareEdit } from "../delta/prepare-edit.js";
@@ -10,11 +9,12 @@ import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import type { ServerMessage } from "../protocol/server-messages.js";
 import { requireArgument, type Settings } from "../settings.js";
+import type { StoredMark } from "../storage/edit-store.js";
 import { RecordWriter } from "../storage/record-writer.js";
 import { Recovery } from "../storage/recovery.js";
 import { StoreMonitor } from "../storage/store-monitor.js";
 import { Session, type SessionListener } from "../sync/session.js";
-import { SyncState } from "../sync/sync-state.js";
+import { SyncState, type PendingEdit } from "../sync/sync-state.js";
 import type * as Api from "../types.js";
 import { Emitter } from "../util/emitter.js";
 import { InitialLoad } from "./initial-load.js";
@@ -54,6 +54,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #reportedStatus: Api.DocumentStatus = "offline";
   /** The last entry that was logged while this copy was offline. Until it arrives, the content is not the saved one. */
   #lastMissedSeq = 0;
+  /** Whether the application calls `setDisplayedSeq`. */
+  #reportsDisplays = false;
 
   constructor(
     platform: Platform,
@@ -70,7 +72,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#storeMonitor = new StoreMonitor(platform, (error) => this.#reportStorageError(error));
     this.#conflicts = new ConflictList(client, id, this.#state, this.#copy, {
       handleConflictsChange: () => this.emit("conflicts", undefined),
-      handleUnsentMarksChange: () => void this.#recordWriter?.requestWrite(),
+      handleOverlap: (overlap) => this.emit("overlap", overlap),
     });
     this.#editor = new LocalEditor(this.#state, this.#copy, this.#conflicts, options, this);
     this.id = id;
@@ -210,15 +212,17 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   keepConflicts(ids: readonly string[]): void {
-    for (const id of ids) this.resolveConflict(id);
+    this.#editor.keepConflicts(ids);
   }
 
-  captureSource(start: number, end: number): string {
-    return JSON.stringify([start, end]);
+  captureSource(start: number, end: number, undisplayedChanges: readonly Api.UndisplayedChange[] = []): string {
+    return this.#editor.captureSource({ start, end }, undisplayedChanges);
   }
 
-  setDisplayedSeq(): void {
-    // Declarations will use it.
+  setDisplayedSeq(seq: number): void {
+    requireArgument(isIndexWithin(seq, this.seq), `seq=${seq} must be an integer from 0 to this copy's ${this.seq}`);
+    this.#reportsDisplays = true;
+    this.#editor.recordDisplay(seq);
   }
 
   setSelection(anchor: number, head = anchor): void {
@@ -229,7 +233,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     );
     if (this.error !== null) return;
     this.#selection.setSelection(anchor, head);
-    this.#editor.watcher.setSelection(anchor, head);
+    this.#editor.typing.moveCaret(Math.max(anchor, head));
   }
 
   getParticipants(): Api.Participant[] {
@@ -270,10 +274,6 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#reportStatus();
   }
 
-  handleOverlap(overlap: Api.Overlap): void {
-    this.emit("overlap", overlap);
-  }
-
   prepareSnapshot(runs: readonly Op[]): Edit | null {
     return computeSnapshotChange(this.#copy.getStoredContent(), runs, this.#selection.selection);
   }
@@ -282,9 +282,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#copy.loadSnapshot(runs, checksum);
     this.#lastMissedSeq = 0;
     this.#state.recentEntries.reset(this.seq);
-    this.#editor.reset();
+    this.#editor.handleSnapshot();
     this.#conflicts.handleSnapshot();
-    this.#reportChange("snapshot", change, this.#state);
+    this.#reportChange("snapshot", { edit: change, deletedAddresses: [] }, this.#state);
     this.#recordWriter?.prepareRecord();
     this.#startRecovery();
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
@@ -294,21 +294,13 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#editor.lineFormats.readBaseLines();
   }
 
-  listRestoredRanges(): RestoredRange[] {
-    return this.#editor.listRestoredRanges();
-  }
-
-  getUnsentMarks(): UnsentMarks {
-    return this.#conflicts.getUnsentMarks();
-  }
-
   prepareRemoteEntry(logged: Edit): void {
-    this.#editor.prepareRemoteEntry(logged);
+    this.#editor.lineFormats.prepareEntry(logged);
   }
 
-  handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+  handleRemoteEntry(author: Author, logged: Edit, local: LocatedEdit): void {
     this.#state.recentEntries.addEntry(logged);
-    const change = this.#editor.applyRemoteEntry(author, logged, local);
+    const change = this.#editor.applyRemoteEntry(logged, local);
     if (change !== local) void this.#recordWriter?.requestWrite();
     this.#participants?.handleEntry(author, logged);
     this.#reportChange("remote", change, author);
@@ -318,10 +310,11 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     if (this.#recordWriter !== null) this.#copy.requeueRemainder(logged);
   }
 
-  handleOwnEntry(logged: Edit, expected: Edit): void {
-    this.#copy.applyOwnEntry(logged, expected);
+  handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void {
+    this.#copy.applyOwnEntry(logged, acknowledged.edit);
     this.#state.recentEntries.addEntry(logged);
-    this.#editor.handleOwnEntry(logged);
+    this.#editor.lineFormats.handleOwnEntry(logged);
+    this.#conflicts.handleOwnEntry(acknowledged);
     this.#selection.handleAcknowledgement();
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
   }
@@ -333,7 +326,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       void this.#recordWriter?.requestWrite();
       return;
     }
-    this.#reportChange("revert", this.#copy.invertEdits(edits), this.#state);
+    this.#reportChange("revert", { edit: this.#copy.invertEdits(edits), deletedAddresses: [] }, this.#state);
     void this.adoptRejections([createRejection(code, message, edits)]);
   }
 
@@ -367,8 +360,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleBatchEnd(): void {
-    this.#conflicts.handleBatchEnd();
-    this.#editor.handleBatchEnd();
+    this.#conflicts.applyQueuedChanges();
+    if (!this.#reportsDisplays) this.#editor.recordDisplay(this.seq);
     this.#participants?.reportChanges();
     this.#reportStatus();
   }
@@ -400,9 +393,12 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return isStored;
   }
 
-  async adoptMarks(marks: readonly Mark[]): Promise<boolean> {
-    this.#conflicts.storeMarks(marks);
-    return this.#recordWriter?.requestWrite() ?? false;
+  storeMark(mark: StoredMark): Promise<void> {
+    return this.#conflicts.exchange.storeMark(mark);
+  }
+
+  handleRecoveredEdit({ declaration, edit }: PendingEdit): void {
+    this.#conflicts.exchange.handleSavedEdit(declaration, edit);
   }
 
   /** A browser allows only six HTTP streams to a host, so the recovery may be waiting for this document's. */
@@ -444,16 +440,19 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#session.stop(error);
     this.#recovery?.close();
     this.#selection.stop();
-    this.#conflicts.close();
-    this.#editor.watcher.clear();
+    this.#conflicts.exchange.close();
     this.#participants?.stop();
     this.#loading?.fail(error);
     this.#reportStatus();
   }
 
-  #reportChange(source: Api.Change["source"], edit: Edit, { user, clientId }: Pick<Author, "user" | "clientId">): void {
-    this.#selection.transformSelection(edit, false);
-    this.emit("change", new LazyChange(source, edit, this.#state.seq, user, clientId));
+  #reportChange(
+    source: Api.Change["source"],
+    change: LocatedEdit,
+    { user, clientId }: Pick<Author, "user" | "clientId">,
+  ): void {
+    this.#selection.transformSelection(change.edit, false);
+    this.emit("change", new LazyChange(source, change, this.#state.seq, user, clientId));
   }
 
   #reportPresence(hasNewParticipant: boolean): void {

@@ -27,9 +27,11 @@ export class LocalCopy {
 
   readonly readRange: RangeReader = (start, end) => this.#readVersion(this.#state.pendingEdits.length, start, end);
 
+  readonly readStoredRange: RangeReader = (start, end) => this.#rope.readRange(start, end);
+
   /** Returns the content without the pending edits. It is valid until the next entry. */
   getStoredContent(): Content {
-    return { length: this.#rope.length, readRange: (start, end) => this.#rope.readRange(start, end) };
+    return { length: this.#rope.length, readRange: this.readStoredRange };
   }
 
   /** Replaces the stored content. There must be no pending edits. */
@@ -49,7 +51,7 @@ export class LocalCopy {
   requeueRemainder(logged: Edit): void {
     const oldest = this.#state.pendingEdits[0];
     if (!oldest?.isComposed || areEditsEqual(logged, oldest.edit)) return;
-    const remainder = computeRemainder(logged, oldest.edit, (start, end) => this.#rope.readRange(start, end));
+    const remainder = computeRemainder(logged, oldest.edit, this.readStoredRange);
     this.#state.splitOldestEdit(logged, remainder);
   }
 
@@ -69,7 +71,7 @@ export class LocalCopy {
 
   /** Returns the edit that reverts `edits`, which apply in order to the stored content. */
   invertEdits(edits: readonly Edit[]): Edit {
-    return Edit.composeAll(edits).invert((start, end) => this.#rope.readRange(start, end));
+    return Edit.composeAll(edits).invert(this.readStoredRange);
   }
 
   #readVersion(pendingCount: number, start: number, end: number): Op[] {

@@ -55,8 +55,3 @@ function equalsWords(words: readonly number[], view: DataView, start: number, la
   }
   return true;
 }
-
-/** Returns whether an entry of this author restores a version. */
-export function isVersionRestore({ clientId }: Author): boolean {
-  return clientId.startsWith("restore:");
-}

@@ -32,10 +32,11 @@ export interface Submission {
   readonly clientSeq: number;
   readonly baseSeq: number;
   readonly attempt: number;
-  /** The encoded edit, followed by `originalsBytes` of originals. */
+  /** The encoded edit, followed by `originalsBytes` of originals and `declarationBytes` of a declaration. */
   readonly delta: Uint8Array;
   readonly isContinuation: boolean;
   readonly originalsBytes: number;
+  readonly declarationBytes: number;
 }
 
 /** A client's pending edits as they applied to the version `baseSeq`. */
@@ -101,13 +102,14 @@ export function encodeSubmitPart(
 }
 
 function writeSubmission(fields: ByteWriter, submission: Submission): ByteWriter {
-  return fields
+  fields
     .writeVarint(submission.clientSeq)
     .writeVarint(submission.baseSeq)
     .writeVarint(submission.attempt)
     .writeBytes(submission.delta)
     .writeBoolean(submission.isContinuation)
     .writeVarint(submission.originalsBytes);
+  return submission.declarationBytes > 0 ? fields.writeVarint(submission.declarationBytes) : fields;
 }
 
 /** @param clientId of the edits, or empty for the client that reports them */

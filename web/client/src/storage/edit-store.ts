@@ -1,11 +1,22 @@
-import type { UnsentMarks } from "../conflicts/mark.js";
-import type { RestoredRange } from "../conflicts/restored-ranges.js";
 import type { Op } from "../delta/delta.js";
+import type { Declaration } from "../protocol/declaration-codec.js";
+
+/** A conflict that an SDK without declarations found, and had yet to send. Its range is in version `seq`. */
+export interface StoredMark {
+  readonly id: string;
+  readonly seq: number;
+  readonly start: number;
+  readonly end: number;
+  readonly users: readonly string[];
+}
 
 /** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
-export interface StoredEdits extends Partial<UnsentMarks> {
-  /** Version 2 adds `continuationFlags` and 3 adds `originals`. An SDK must not send the edits of a version that it lacks. */
-  readonly formatVersion: 1 | 2 | 3;
+export interface StoredEdits {
+  /**
+   * Version 2 adds `continuationFlags`, 3 adds `originals`, and 4 requires `declarations`. An SDK must not send the edits of a
+   * version that it lacks.
+   */
+  readonly formatVersion: 1 | 2 | 3 | 4;
   /** Is greater in each later state of one record. */
   readonly revision?: number;
   readonly user: string;
@@ -24,8 +35,11 @@ export interface StoredEdits extends Partial<UnsentMarks> {
   readonly heldOriginal?: Uint8Array;
   /** The stored lines that `edits` split, join or format, with retains for all other content. */
   readonly baseLines?: readonly Op[];
-  /** The text that undos and choices of wording among `edits` insert, in the version after `edits`. */
-  readonly restoredRanges?: readonly RestoredRange[];
+  /** For each of `edits`, what its author saw. */
+  readonly declarations?: readonly (Declaration | null)[];
+  /** Only SDKs without declarations write these two. The range of a collision is in the version after `edits`. */
+  readonly marks?: readonly StoredMark[];
+  readonly collisions?: readonly { id: string; user: string; start: number; end: number }[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];
 }
 

@@ -1,5 +1,3 @@
-import type { UnsentMarks } from "../conflicts/mark.js";
-import type { RestoredRange } from "../conflicts/restored-ranges.js";
 import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
@@ -13,9 +11,7 @@ export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
   readBaseLines(): Op[] | undefined;
-  listRestoredRanges(): RestoredRange[];
   getRejections(): readonly Rejection[];
-  getUnsentMarks(): UnsentMarks;
 }
 
 /**
@@ -133,11 +129,10 @@ export class RecordWriter {
       if (edits.length > 0) rejections.push(createRejection(error.code, error.message + caveat, edits));
       pendingEdits = [];
     }
-    const { marks, collisions } = this.#source.getUnsentMarks();
-    if (pendingEdits.length === 0 && rejections.length === 0 && marks.length === 0) return null;
+    if (pendingEdits.length === 0 && rejections.length === 0) return null;
     return {
-      // A tab with the previous SDK can recover a record without originals.
-      formatVersion: pendingEdits.some(({ originals }) => originals.length > 0) ? 3 : 2,
+      // Below feature level 5, the cluster may be rolled back, and its SDK must then recover the record.
+      formatVersion: this.#state.sendsDeclarations ? 4 : 3,
       revision: ++this.#revision,
       user,
       clientId,
@@ -150,9 +145,7 @@ export class RecordWriter {
       originals: pendingEdits.map(({ originals }) => originals),
       heldOriginal: this.#state.originals.encodeHeldOriginal(),
       baseLines: this.#source.readBaseLines(),
-      restoredRanges: this.#source.listRestoredRanges(),
-      marks,
-      collisions: pendingEdits.length > 0 ? collisions : [],
+      declarations: pendingEdits.map(({ declaration }) => declaration),
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,
         message,

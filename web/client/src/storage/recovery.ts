@@ -1,19 +1,20 @@
-import { createMark, createMarkId, transformMark, type Mark } from "../conflicts/mark.js";
+import { transformMark } from "../conflicts/mark.js";
+import { declareEdit } from "../declarations/declare-edit.js";
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { areEditsEqual, containsEdit } from "../delta/remainder.js";
 import { createRejection } from "../document/rejection.js";
 import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { Settings } from "../settings.js";
 import { Session } from "../sync/session.js";
-import { SyncState } from "../sync/sync-state.js";
-import type { Overlap, Rejection, Role } from "../types.js";
+import { SyncState, type PendingEdit } from "../sync/sync-state.js";
+import type { Rejection, Role } from "../types.js";
 import { Deferred } from "../util/deferred.js";
 import { Timer } from "../util/timer.js";
 import { createRandomId } from "../util/random.js";
-import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
-import { RecoveredDuplicates, VerifiedDeletion } from "./recovered-duplicates.js";
+import type { AbandonedRecord, EditStore, RecordLock, StoredEdits, StoredMark } from "./edit-store.js";
 import { RecoveredLineFormats } from "./recovered-line-formats.js";
 import type { StoreMonitor } from "./store-monitor.js";
 
@@ -30,8 +31,8 @@ export interface RecoveryListener {
   readonly generation: number;
   /** Takes over rejections from a record, and resolves with whether they are now stored elsewhere. */
   adoptRejections(rejections: readonly Rejection[]): Promise<boolean>;
-  /** Takes over marks from a record, and resolves with whether they are now stored elsewhere. */
-  adoptMarks(marks: readonly Mark[]): Promise<boolean>;
+  storeMark(mark: StoredMark): Promise<void>;
+  handleRecoveredEdit(acknowledged: PendingEdit): void;
   /** `isBusy` or `savedEdits` has changed. */
   handleRecoveryProgress(): void;
   /** A record's connection, or an attempt to open it, has failed. */
@@ -124,7 +125,7 @@ export class Recovery {
     try {
       if (this.#isClosed) throw createClosedError();
       // A newer SDK in another tab may have written the record.
-      if (record.formatVersion > 3) return;
+      if (record.formatVersion > 4) return;
       const marks = record.generation === this.#listener.generation ? [...(record.marks ?? [])] : [];
       // A later open with the role "editor" can save these edits and marks.
       if (record.edits.length + marks.length > 0 && this.#listener.role === "viewer") return;
@@ -133,7 +134,10 @@ export class Recovery {
         createRejection(code, message, toEdits(edits)),
       );
       const rejection = record.edits.length > 0 ? await this.#saveEdits(record, marks) : null;
-      const areMarksStored = marks.length === 0 || this.#listener.adoptMarks(marks);
+      const areMarksStored = Promise.all(marks.map((mark) => this.#listener.storeMark(mark))).then(
+        () => true,
+        () => false,
+      );
       this.#completions.delete(completion.promise);
       if (rejection === null || rejection.deltas.length === 0) {
         completion.resolve();
@@ -158,15 +162,8 @@ export class Recovery {
 
   /**
    * Resolves with null if every edit is saved, and then adds the marks of the record's collisions to `marks`.
-   *
-   * @param deletion applies after the edits of `record`, and is saved once their entries show that no missed one touches it
    */
-  async #saveEdits(
-    record: StoredEdits,
-    marks: Mark[],
-    isFollowUp = false,
-    deletion?: VerifiedDeletion,
-  ): Promise<Rejection | null> {
+  async #saveEdits(record: StoredEdits, marks: StoredMark[], isFollowUp = false): Promise<Rejection | null> {
     const state = restoreState(this.#platform, record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
@@ -174,8 +171,6 @@ export class Recovery {
     const savedEdits: Edit[] = [];
     let lineFormats = record.baseLines && new RecoveredLineFormats(state, record.baseLines);
     const collisions = structuredClone([...(record.collisions ?? [])]);
-    const addCollision = (overlap: Overlap) => collisions.push({ ...overlap, id: createMarkId() });
-    let duplicates = record.restoredRanges && new RecoveredDuplicates(state, record.restoredRanges, addCollision);
     let headSeqAtOpen: number | undefined;
     const lastEdit = state.pendingEdits.at(-1)!;
     const storedOriginalsBytes = lastEdit.originals.length;
@@ -194,24 +189,23 @@ export class Recovery {
         if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
       },
       prepareRemoteEntry: (logged) => lineFormats?.prepareRemoteEntry(logged),
-      handleRemoteEntry(author, logged, local) {
+      handleRemoteEntry(_, logged, { edit: local }) {
         lineFormats?.handleRemoteEntry(logged, local);
         for (const collision of collisions) transformMark(collision, local);
-        duplicates?.handleRemoteEntry(author, local);
-        deletion?.handleRemoteEntry(local);
       },
-      handleOwnEntry(logged, expected) {
+      handleOwnEntry: (logged, acknowledged) => {
+        const expected = acknowledged.edit;
         // The repair's indexes do not include what a later revision has added.
         if (areEditsEqual(logged, expected)) lineFormats?.handleOwnEntry(logged);
-        else lineFormats = duplicates = undefined;
-        duplicates?.handleOwnEntry(state.seq < headSeqAtOpen!);
+        else lineFormats = undefined;
+        this.#listener.handleRecoveredEdit(acknowledged);
         const isLast = state.pendingEdits.length === 0;
         // Typing joins only the last edit, so only its entry can be a later revision than the record's.
         if (!(isLast ? containsEdit(logged, expected) : areEditsEqual(logged, expected))) {
           finishSession(createRejection("partly_saved", PARTLY_SAVED_MESSAGE, [expected, ...state.getUnsavedEdits()]));
           return;
         }
-        // Unlike their entries, the record's edits are consecutive. An empty one only carries an original.
+        // Unlike their entries, the record's edits are consecutive. An empty one only carries an original or references.
         const recorded = Edit.fromOps(record.edits.at(-1 - state.pendingEdits.length)!);
         if (state.seq > headSeqAtOpen! && !recorded.isEmpty) savedEdits.push(recorded);
         if (isLast) finishSession(null);
@@ -228,30 +222,23 @@ export class Recovery {
       if (savedEdits.length > 0 && !isFollowUp) this.savedEdits.push(savedEdits);
       this.#listener.handleRecoveryProgress();
     });
-    if (rejection === null) for (const collision of collisions) marks.push(createMark(collision, state.seq));
-    if (rejection !== null || this.#isClosed) return rejection;
+    if (rejection !== null) return rejection;
     const { user, generation, resumeToken, seq } = state;
-    let nextDeletion: VerifiedDeletion | undefined;
-    if (duplicates?.needsVerification) {
-      if (lineFormats) Edit.transformPair(lineFormats.repair.clone(), duplicates.deletion);
-      if (!duplicates.deletion.isEmpty) nextDeletion = new VerifiedDeletion(duplicates.deletion);
-      duplicates = undefined;
-    }
-    if (duplicates && lineFormats) Edit.transformPair(duplicates.deletion.clone(), lineFormats.repair);
-    const repair = Edit.composeAll(
-      [duplicates?.deletion ?? deletion?.edit ?? [], lineFormats?.repair ?? []].flat(),
-    ).toOps();
+    for (const collision of collisions) marks.push({ ...collision, seq, users: [collision.user] });
+    if (this.#isClosed) return null;
+    const repair = lineFormats?.repair ?? Edit.fromOps([]);
     // An edit that the closed tab had sent already was logged without the originals that this recovery took.
     const originals = lastEdit.originals.subarray(
       seq <= headSeqAtOpen! && !isFollowUp ? storedOriginalsBytes : Infinity,
     );
-    if (repair.length === 0 && originals.length === 0 && nextDeletion === undefined) return null;
+    if (repair.isEmpty && originals.length === 0) return null;
     const followUp = {
       user,
       generation,
       resumeToken,
       baseSeq: seq,
-      edits: [repair],
+      edits: [repair.toOps()],
+      declarations: [declareEdit(repair, seq, seq)],
       originals: [originals],
       rejections: [],
     };
@@ -260,31 +247,24 @@ export class Recovery {
       { ...followUp, formatVersion: 3, clientId: createRandomId(this.#platform), firstClientSeq: 1 },
       [],
       true,
-      nextDeletion,
     );
     return null;
   }
 }
 
-function restoreState(
-  platform: Platform,
-  {
-    user,
-    clientId,
-    generation,
-    resumeToken,
-    baseSeq,
-    firstClientSeq,
-    edits,
-    continuationFlags,
-    originals,
-  }: StoredEdits,
-): SyncState {
+function restoreState(platform: Platform, record: StoredEdits): SyncState {
+  const { user, clientId, generation, resumeToken, baseSeq, firstClientSeq } = record;
+  const { formatVersion, edits, continuationFlags, originals, declarations } = record;
   const state = new SyncState(platform);
   Object.assign(state, { user, clientId, generation, resumeToken, seq: baseSeq, nextClientSeq: firstClientSeq });
+  if (formatVersion >= 4) state.featureLevel = FEATURE_LEVELS.declarations;
   state.originals.mayAddEdit = false;
   for (const [index, edit] of toEdits(edits).entries()) {
-    const pendingEdit = state.appendPendingEdit(edit, continuationFlags?.[index] ?? false);
+    const pendingEdit = state.appendPendingEdit(
+      edit,
+      continuationFlags?.[index] ?? false,
+      declarations?.[index] ?? null,
+    );
     pendingEdit.originals = originals?.[index] ?? pendingEdit.originals;
   }
   return state;

@@ -6,8 +6,11 @@ const MAX_UNPATCHED_LENGTH = 250_000;
 /** The approximate JSON length of a component without its text. */
 const OP_LENGTH = 32;
 
-/** The fields that can be large. Unlike the marks, their values are never modified. */
-type RecordBody = Pick<StoredEdits, "edits" | "originals" | "heldOriginal" | "baseLines" | "rejections">;
+/** The fields that can be large. Their values are never modified. */
+type RecordBody = Pick<
+  StoredEdits,
+  "edits" | "originals" | "heldOriginal" | "declarations" | "baseLines" | "rejections"
+>;
 
 interface RevisionPatch {
   /** Absent if `patch` holds the whole body. */
@@ -27,8 +30,8 @@ export class RevisionChain {
 
   /** Call with every revision that is written, to either storage. */
   addRevision(record: StoredEdits): CompactRecord {
-    const { edits, originals, heldOriginal, baseLines, rejections, ...header } = record;
-    const body = { edits, originals, heldOriginal, baseLines, rejections };
+    const { edits, originals, heldOriginal, declarations, baseLines, rejections, ...header } = record;
+    const body = { edits, originals, heldOriginal, declarations, baseLines, rejections };
     const { revision } = header;
     if (revision === undefined || estimateLength(body) <= MAX_UNPATCHED_LENGTH) {
       this.clear();
@@ -63,8 +66,16 @@ export function expandRecord(record: CompactRecord, storedEdits: StoredEdits | u
   return { ...(body as RecordBody), ...header };
 }
 
-function estimateLength({ edits, originals = [], heldOriginal, baseLines = [], rejections }: RecordBody): number {
+function estimateLength({
+  edits,
+  originals = [],
+  heldOriginal,
+  declarations = [],
+  baseLines = [],
+  rejections,
+}: RecordBody): number {
   let length = heldOriginal?.length ?? 0;
+  for (const declaration of declarations) length += OP_LENGTH * (1 + (declaration?.references?.sources?.length ?? 0));
   for (const bytes of originals) length += bytes.length;
   for (const ops of [...edits, baseLines, ...rejections.flatMap((rejection) => rejection.edits)]) {
     for (const { insert } of ops) length += OP_LENGTH + (typeof insert === "string" ? insert.length : 0);

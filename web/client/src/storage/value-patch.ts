@@ -1,4 +1,5 @@
 // Differences between two values that consist of objects, arrays, byte arrays and primitives.
+import { areBytesEqual } from "../util/bytes.js";
 
 /** The lengths of the unchanged start and end of a string or an array. */
 interface EqualEnds {
@@ -97,10 +98,4 @@ function findEqualEnds(
 
 function hasMembers(value: unknown): value is Readonly<Record<string, unknown>> {
   return typeof value === "object" && value !== null && !Array.isArray(value) && !(value instanceof Uint8Array);
-}
-
-function areBytesEqual(left: Uint8Array, right: Uint8Array): boolean {
-  if (left.length !== right.length) return false;
-  for (let index = 0; index < left.length; index++) if (left[index] !== right[index]) return false;
-  return true;
 }

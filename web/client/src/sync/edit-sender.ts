@@ -1,3 +1,4 @@
+import { encodeSubmittedDeclaration } from "../declarations/declare-edit.js";
 import { LatticeError } from "../errors.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
 import { encodeSubmit, type Submission } from "../protocol/client-messages.js";
@@ -188,13 +189,15 @@ export class EditSender {
   }
 
   #createSubmission(pendingEdit: PendingEdit): Submission {
-    const { clientSeq, edit, isContinuation } = pendingEdit;
-    const originals = this.#state.originals.collectOriginals(pendingEdit);
-    const { seq: baseSeq, featureLevel } = this.#state;
+    const { clientSeq, edit, isContinuation, originals, declaration } = pendingEdit;
+    const { seq: baseSeq, featureLevel, sendsDeclarations } = this.#state;
+    const writer = new ByteWriter().writeRaw(encodeEdit(edit));
     const originalsBytes = featureLevel < FEATURE_LEVELS.originals ? 0 : originals.length;
-    let delta = encodeEdit(edit);
-    if (originalsBytes > 0) delta = new ByteWriter().writeRaw(delta).writeRaw(originals).toBytes();
-    return { clientSeq, baseSeq, attempt: this.#attempt, delta, isContinuation, originalsBytes };
+    if (originalsBytes > 0) writer.writeRaw(originals);
+    const declared = sendsDeclarations && declaration ? encodeSubmittedDeclaration(declaration, edit) : null;
+    if (declared !== null) writer.writeRaw(declared);
+    const [delta, declarationBytes] = [writer.toBytes(), declared?.length ?? 0];
+    return { clientSeq, baseSeq, attempt: this.#attempt, delta, isContinuation, originalsBytes, declarationBytes };
   }
 
   #canPipelineEdit(pendingEdit: PendingEdit): boolean {

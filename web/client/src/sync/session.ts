@@ -1,3 +1,4 @@
+import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Op } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
 import { LatticeError } from "../errors.js";
@@ -13,7 +14,7 @@ import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import { Download, type Part } from "./download.js";
 import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
-import type { SyncState } from "./sync-state.js";
+import type { PendingEdit, SyncState } from "./sync-state.js";
 import type { Upload } from "./upload.js";
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
@@ -24,10 +25,10 @@ export interface SessionListener {
   /** Called before the pending edits are transformed past `logged`. */
   prepareRemoteEntry?(logged: Edit): void;
   /** `logged` applies to the stored document, and `local` to the local copy. Neither may be modified. */
-  handleRemoteEntry?(author: Author, logged: Edit, local: Edit): void;
+  handleRemoteEntry?(author: Author, logged: Edit, local: LocatedEdit): void;
   /** Called before `logged` acknowledges the oldest pending edit, of which it may be an earlier revision. */
   prepareOwnEntry?(logged: Edit): void;
-  handleOwnEntry(logged: Edit, expected: Edit): void;
+  handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void;
   /** `edits` will never be saved. They apply in order to the version `seq`, and there may be none. */
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
   /** Receives OPENED, and every message that is not about the content or its transfer. */
@@ -107,7 +108,7 @@ export class Session implements StreamListener {
       const pendingEdit = state.acknowledgeEdit(clientSeq);
       pendingEdit.saved.resolve(seq);
       this.sender.handleAcknowledgement(pendingEdit);
-      this.#listener.handleOwnEntry(logged, pendingEdit.edit);
+      this.#listener.handleOwnEntry(logged, pendingEdit);
     } else {
       this.#listener.prepareRemoteEntry?.(logged);
       const local = state.transformRemoteEdit(logged);
@@ -176,11 +177,10 @@ export class Session implements StreamListener {
 
   #handleOpened(opened: MessageOf<"opened">): void {
     const state = this.#state;
-    if (
-      opened.featureLevel < FEATURE_LEVELS.continuations &&
-      state.pendingEdits.some(({ isContinuation }) => isContinuation)
-    ) {
-      // This gateway has not learned of the cluster's level yet, and a flag cannot be withdrawn.
+    const lacksDeclarations = state.sendsDeclarations && opened.featureLevel < FEATURE_LEVELS.declarations;
+    const lacksContinuations = opened.featureLevel < FEATURE_LEVELS.continuations;
+    if (state.pendingEdits.some(({ isContinuation }) => lacksDeclarations || (lacksContinuations && isContinuation))) {
+      // This gateway has not learned of the cluster's level yet. A flag cannot be withdrawn, and declared edits have no originals.
       const message = `Pending edits need more than featureLevel=${opened.featureLevel}`;
       this.stream.abandonConnection(new LatticeError("unavailable", message));
       return;

@@ -1,8 +1,18 @@
+import {
+  createUnknownAddress,
+  listDeletedRanges,
+  locateRanges,
+  omitSharedDeletions,
+  type LocatedEdit,
+} from "../declarations/addresses.js";
+import { declareEdit, hasReferences, touchesEdit } from "../declarations/declare-edit.js";
 import { Edit } from "../delta/edit.js";
+import type { Range } from "../delta/hunks.js";
 import { SMALL_EDIT_OP_COUNT } from "../delta/prepare-edit.js";
 import { MAX_INSERTED_LENGTH } from "../delta/schema.js";
 import { LatticeError } from "../errors.js";
 import type { Runtime } from "../platform/runtime.js";
+import type { Address, Declaration, References } from "../protocol/declaration-codec.js";
 import { FEATURE_LEVELS, INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
@@ -15,7 +25,23 @@ import { TypingRun } from "./typing-run.js";
 const MAX_PENDING_EDIT_COUNT = 1000;
 /** In a longer queue, an edit with `insertsFirst` is composed like any other, and may lose its flag. */
 const MAX_UNCOMPOSED_EDIT_COUNT = 200;
+/** In a longer queue, edits declare no sources and stay composable, so that no amount of offline work fills it. */
+const MAX_DECLARED_EDIT_COUNT = 500;
 const NO_ORIGINALS = new Uint8Array(0);
+const NO_ADDRESSES: readonly Address[] = [];
+
+/** How a local edit was made. */
+export interface EditIntent {
+  readonly seenSeq: number;
+  readonly references: References;
+  /** The edit as it applied to an earlier version of the local copy, which its user still had on the screen. */
+  readonly screen?: { readonly seq: number; readonly edit: Edit };
+  /** False for an undo, a redo, a choice or a repair, which is never a continuation. */
+  readonly isTyped: boolean;
+  readonly startsEntry?: boolean;
+  /** Makes the edit a continuation, although it follows no typing. */
+  readonly insertsFirst?: boolean;
+}
 
 /** A local edit that the stream has not acknowledged. */
 export class PendingEdit {
@@ -30,6 +56,10 @@ export class PendingEdit {
    */
   isComposed = false;
   createdAtMillis = 0;
+  /** Whether all of it is typing, whose `seenSeq` is recent. */
+  isTyped = false;
+  /** Whether a composition would change the meaning of its declaration, or of an address. */
+  isSealed = false;
   /** Whether it is in an original, or only carries one. Nothing may then be composed into it. */
   isCovered = false;
   /** The encoded originals that travel with it. */
@@ -41,6 +71,8 @@ export class PendingEdit {
     public edit: Edit,
     /** Whether its insert precedes a logged one at the same index. It never changes once the edit was sent. */
     public isContinuation: boolean,
+    /** Null in the record of an earlier SDK. It never changes once the edit was sent. */
+    public declaration: Declaration | null,
   ) {}
 }
 
@@ -69,10 +101,12 @@ export class SyncState {
     return this.nextClientSeq - this.pendingEdits.length;
   }
 
-  /** Returns the pending edits without those that only carry an original. */
+  /** Returns the pending edits without those that only carry an original or references. */
   getUnsavedEdits(): Edit[] {
     return this.pendingEdits
-      .filter(({ edit, originals }) => !edit.isEmpty || originals.length === 0)
+      .filter(
+        ({ edit, originals, declaration }) => !edit.isEmpty || (originals.length === 0 && !declaration?.references),
+      )
       .map(({ edit }) => edit);
   }
 
@@ -86,6 +120,10 @@ export class SyncState {
     return this.featureLevel >= FEATURE_LEVELS.presenceLists;
   }
 
+  get sendsDeclarations(): boolean {
+    return this.featureLevel >= FEATURE_LEVELS.declarations;
+  }
+
   /** Throws unless another local edit fits in the queue. */
   requireCapacity(): void {
     if (this.pendingEdits.length >= MAX_PENDING_EDIT_COUNT) {
@@ -93,38 +131,59 @@ export class SyncState {
     }
   }
 
-  /**
-   * Queues `edit`. With `mayCompose`, it joins the last pending edit if that was never sent.
-   *
-   * @param isTyped false for undo and redo, which are never continuations
-   * @param insertsFirst makes the edit a continuation, although it follows no typing
-   */
-  addLocalEdit(edit: Edit, mayCompose: boolean, isTyped = true, insertsFirst = false): PendingEdit {
-    const isContinuation =
-      (this.typingRun.recordEdit(edit, isTyped) || insertsFirst) && this.featureLevel >= FEATURE_LEVELS.continuations;
+  /** Returns the addresses of `range` of the local copy, and keeps them valid. */
+  captureRange(range: Range): Address[] {
+    const addresses = locateRanges([range], this.seq, this.pendingEdits);
     const last = this.pendingEdits.at(-1);
-    const needsOwnFlag = insertsFirst && !last?.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
-    if (
-      mayCompose &&
-      !needsOwnFlag &&
-      last?.sendCount === 0 &&
-      !last.isCovered &&
-      canCompose(last, edit, isContinuation)
-    ) {
-      if (last.edit.insertedLength === 0) last.isContinuation = isContinuation;
-      last.edit = last.edit.compose(edit);
-      last.isComposed = true;
-      last.keystrokes.addKeystroke(this.runtime.getTimeMillis());
-      return last;
+    if (addresses.some(({ clientSeq }) => clientSeq === last?.clientSeq)) last!.isSealed = true;
+    return addresses;
+  }
+
+  /** Call before `addLocalEdit`. Text that the composition removes from an unsent edit has no address. */
+  locateEdit(edit: Edit, intent: EditIntent): LocatedEdit {
+    if (edit.deletedLength === 0) return { edit, deletedAddresses: NO_ADDRESSES };
+    const target = this.#findCompositionTarget(edit, intent);
+    const deletedAddresses = locateRanges(listDeletedRanges(edit), this.seq, this.pendingEdits).map((address) =>
+      address.clientSeq === target?.clientSeq ? createUnknownAddress(address.length) : address,
+    );
+    return { edit, deletedAddresses };
+  }
+
+  /** Queues `edit`, or composes it into the last pending edit. */
+  addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
+    const { seenSeq, screen, isTyped } = intent;
+    const isContinuation = this.#isContinuation(edit, intent);
+    const isOpaque = this.#isQueueLong;
+    let pendingEdit = this.#findCompositionTarget(edit, intent);
+    this.typingRun.recordEdit(edit, isTyped);
+    if (pendingEdit === undefined) {
+      const references = this.#selectReferences(intent);
+      const declaration = declareEdit(screen?.edit ?? edit, screen?.seq ?? this.seq, seenSeq, references, isOpaque);
+      pendingEdit = this.appendPendingEdit(edit, isContinuation, declaration);
+      pendingEdit.isTyped = isTyped;
+      pendingEdit.isSealed = screen !== undefined || declaration.references !== undefined;
+    } else {
+      const previous = pendingEdit.declaration!;
+      if (pendingEdit.edit.insertedLength === 0) pendingEdit.isContinuation = isContinuation;
+      pendingEdit.edit = pendingEdit.edit.compose(edit);
+      const lowestSeenSeq = Math.min(previous.seenSeq, seenSeq);
+      pendingEdit.declaration = declareEdit(
+        pendingEdit.edit,
+        this.seq,
+        lowestSeenSeq,
+        {},
+        isOpaque || previous.isOpaque,
+      );
+      pendingEdit.isComposed = true;
+      pendingEdit.isTyped &&= isTyped;
     }
-    const pendingEdit = this.appendPendingEdit(edit, isContinuation);
     pendingEdit.keystrokes.addKeystroke(this.runtime.getTimeMillis());
     return pendingEdit;
   }
 
-  /** Queues `edit` under the next `clientSeq`, with a flag that is already decided. */
-  appendPendingEdit(edit: Edit, isContinuation: boolean): PendingEdit {
-    const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone(), isContinuation);
+  /** Queues `edit` under the next `clientSeq`, with a flag and a declaration that are already decided. */
+  appendPendingEdit(edit: Edit, isContinuation: boolean, declaration: Declaration | null): PendingEdit {
+    const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone(), isContinuation, declaration);
     pendingEdit.createdAtMillis = this.runtime.getTimeMillis();
     this.pendingEdits.push(pendingEdit);
     return pendingEdit;
@@ -149,20 +208,35 @@ export class SyncState {
   splitOldestEdit(first: Edit, second: Edit): void {
     const oldest = this.pendingEdits[0]!;
     this.originals.clear();
-    const firstPart = new PendingEdit(oldest.clientSeq, first, false);
+    const firstPart = new PendingEdit(oldest.clientSeq, first, false, null);
     for (const pendingEdit of this.pendingEdits) pendingEdit.clientSeq++;
     this.nextClientSeq++;
     Object.assign(oldest, { edit: second, sendCount: 0 });
+    // Their screens and addresses included the edit as one.
+    for (const pendingEdit of this.pendingEdits) {
+      pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, pendingEdit.declaration!.seenSeq, {}, true);
+    }
     this.pendingEdits.unshift(firstPart);
   }
 
   /** Advances past another client's entry, and returns it transformed for the local copy. `logged` is not modified. */
-  transformRemoteEdit(logged: Edit): Edit {
-    if (this.pendingEdits.length > 0) this.originals.prepareRemoteEntry(logged);
+  transformRemoteEdit(logged: Edit): LocatedEdit {
+    const { pendingEdits } = this;
+    if (pendingEdits.length > 0) this.originals.prepareRemoteEntry(logged);
+    const edit = pendingEdits.length === 0 ? logged : logged.clone();
+    const deletedAddresses =
+      logged.deletedLength === 0 ? NO_ADDRESSES : locateRanges(listDeletedRanges(logged), this.seq, []);
+    const local = { edit, deletedAddresses };
     this.seq++;
-    const local = this.pendingEdits.length === 0 ? logged : logged.clone();
-    for (const { edit, isContinuation } of this.pendingEdits) Edit.transformPair(local, edit, isContinuation);
-    this.typingRun.transform(local);
+    const last = pendingEdits.at(-1);
+    for (const pendingEdit of pendingEdits) {
+      // The transformation may remove what the edit declares, so it must not be declared again.
+      if (pendingEdit === last && last.sendCount === 0 && !this.#isQueueLong)
+        last.isSealed ||= touchesEdit(edit, last.edit);
+      if (edit.deletedLength > 0) local.deletedAddresses = omitSharedDeletions(local, pendingEdit.edit);
+      Edit.transformPair(edit, pendingEdit.edit, pendingEdit.isContinuation);
+    }
+    this.typingRun.transform(edit);
     return local;
   }
 
@@ -173,6 +247,31 @@ export class SyncState {
     this.originals.clear();
     this.clientId = createRandomId(this.runtime);
     this.nextClientSeq = 1;
+  }
+
+  get #isQueueLong(): boolean {
+    return this.pendingEdits.length >= MAX_DECLARED_EDIT_COUNT;
+  }
+
+  #selectReferences({ references }: EditIntent): References {
+    return this.#isQueueLong ? { ...references, sources: [] } : references;
+  }
+
+  #isContinuation(edit: Edit, { isTyped, insertsFirst = false }: EditIntent): boolean {
+    const continuesRun = isTyped && this.typingRun.isContinuedBy(edit);
+    return (continuesRun || insertsFirst) && this.featureLevel >= FEATURE_LEVELS.continuations;
+  }
+
+  #findCompositionTarget(edit: Edit, intent: EditIntent): PendingEdit | undefined {
+    const last = this.pendingEdits.at(-1);
+    if (last?.sendCount !== 0 || last.isSealed || last.isCovered) return undefined;
+    if (intent.startsEntry || intent.screen || hasReferences(this.#selectReferences(intent))) return undefined;
+    const needsOwnFlag =
+      intent.insertsFirst && !last.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
+    // The old seenSeq of an undo would make the other edit collide with changes that its user has long seen.
+    const needsOwnSeenSeq = !(intent.isTyped && last.isTyped) && intent.seenSeq !== last.declaration!.seenSeq;
+    if (needsOwnFlag || (needsOwnSeenSeq && !this.#isQueueLong)) return undefined;
+    return canCompose(last, edit, this.#isContinuation(edit, intent)) ? last : undefined;
   }
 }
 

@@ -10,26 +10,31 @@ export class TypingRun {
     return this.#startIndex < index && index <= this.#endIndex;
   }
 
+  /** Returns whether a typed `edit` is a continuation. */
+  isContinuedBy(edit: Edit): boolean {
+    const index = findInsertIndex(edit);
+    return index !== null && this.precedesIndex(index);
+  }
+
   /**
-   * Extends, replaces or ends the run by a local edit, and returns whether that edit is a continuation.
+   * Extends, replaces or ends the run by a local edit.
    *
    * @param isTyped false for undo and redo, whose inserts end the run
    */
-  recordEdit(edit: Edit, isTyped: boolean): boolean {
+  recordEdit(edit: Edit, isTyped: boolean): void {
     if (edit.insertedLength === 0) {
       this.transform(edit);
-      return false;
+      return;
     }
     const index = isTyped ? findInsertIndex(edit) : null;
     if (index === null) {
       this.clear();
-      return false;
+      return;
     }
     const isContinuation = this.precedesIndex(index);
     const insertEndIndex = edit.transformPosition(index, false);
     this.#startIndex = isContinuation ? edit.transformPosition(this.#startIndex) : insertEndIndex - edit.insertedLength;
     this.#endIndex = isContinuation ? edit.transformPosition(this.#endIndex, false) : insertEndIndex;
-    return isContinuation;
   }
 
   /** Follows a change of the local copy. An insert at either end stays outside the run. */

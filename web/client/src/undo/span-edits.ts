@@ -1,32 +1,43 @@
 // Applies edits of the local copy to its spans. No edit visits a span that it does not touch.
+import { AddressReader, type LocatedEdit } from "../declarations/addresses.js";
 import { Delta, type Attributes } from "../delta/delta.js";
 import { getOpLength, type Edit, type RangeReader } from "../delta/edit.js";
-import { isLineAttribute } from "../delta/schema.js";
-import { endsWithWord, startsWithWord } from "../delta/words.js";
-import { isVersionRestore, type Author } from "../protocol/authors.js";
-import { MAX_WORD_DISTANCE, readWordAfter, readWordBefore } from "./changed-context.js";
+import { getHunks, type Hunk } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
+import type { Address } from "../protocol/declaration-codec.js";
 import type { SpanList } from "./span-list.js";
-import { countSpan, createPlainSpan, isPlain, type Interference, type Span, type Step } from "./span.js";
+import { countSpan, createPlainSpan, isPlain, type DeletedText, type Step } from "./span.js";
 
 /** Adds `edit` to `step`. `readBase` reads the content before it. */
-export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: RangeReader): void {
-  let [index, baseIndex] = [edit.index, edit.index];
+export function recordEdit(
+  list: SpanList,
+  step: Step,
+  { edit, deletedAddresses }: LocatedEdit,
+  readBase: RangeReader,
+): void {
+  const isFirstEdit = step.size === 0;
+  const addresses = new AddressReader(deletedAddresses);
+  let [index, baseIndex, deletedLength] = [edit.index, edit.index, 0];
   for (const op of getOpsWithDeletesFirst(edit)) {
     const length = getOpLength(op);
     if (op.insert !== undefined) {
-      const span = Object.assign(createPlainSpan(length), readWords(readBase, baseIndex, baseIndex), {
-        toggles: [step],
-      });
+      const span = { ...createPlainSpan(length), toggles: [step] };
       list.insertSpan(list.splitAtIndex(index), span);
       countSpan(span, 1);
     } else if (op.delete !== undefined) {
-      let end = baseIndex + length;
+      let start = baseIndex;
+      const deletions = list.isolateRange(index, index + length).map((spanIndex) => {
+        const spanLength = list.spans[spanIndex]!.length;
+        const deleted = {
+          runs: readBase(start, start + spanLength),
+          addresses: addresses.readRange(deletedLength, spanLength),
+        };
+        start += spanLength;
+        deletedLength += spanLength;
+        return { spanIndex, deleted };
+      });
       // Later spans come first, so that removing one leaves the other indexes valid.
-      for (const spanIndex of list.isolateRange(index, index + length).reverse()) {
-        const start = end - list.spans[spanIndex]!.length;
-        deleteSpan(list, step, spanIndex, { deletedRuns: readBase(start, end), ...readWords(readBase, start, end) });
-        end = start;
-      }
+      for (const { spanIndex, deleted } of deletions.reverse()) deleteSpan(list, step, spanIndex, deleted);
     } else if (op.attributes !== undefined) {
       let start = index;
       for (const run of readBase(baseIndex, baseIndex + length)) {
@@ -37,30 +48,27 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
     if (op.delete === undefined) index += length;
     if (op.insert === undefined) baseIndex += length;
   }
+  if (isFirstEdit) for (const hunk of getHunks(edit)) recordAddedLine(list, step, hunk, readBase);
   list.compactIfNeeded();
 }
 
-/** Follows an edit that no step reverts, by `author` or else this copy. */
-export function followEdit(list: SpanList, edit: Edit, author: Author | null, tick: number): void {
+/** Follows an edit that no step reverts. Without `deletedAddresses`, the steps do not remember what it deletes. */
+export function followEdit(list: SpanList, { edit, deletedAddresses }: LocatedEdit): void {
   const spanIndex = list.findSpanIndex(edit.index);
   const span = list.spans[spanIndex]!;
-  const offset = edit.index - list.foundStart;
-  const remainingLength = span.length - offset - edit.baseLength;
-  if (remainingLength > 0 && isPlain(span)) {
-    if (author !== null && Math.min(offset, remainingLength) <= MAX_WORD_DISTANCE) {
-      span.nearChange = { user: author.user, tick, isRestore: false };
-    }
+  if (edit.index + edit.baseLength < list.foundStart + span.length && isPlain(span)) {
     list.resizeSpan(spanIndex, edit.lengthChange);
     return;
   }
-  const origin = { user: author?.user ?? null, tick, isRestore: author !== null && isVersionRestore(author) };
-  let index = edit.index;
+  const addresses = new AddressReader(deletedAddresses);
+  let [index, deletedLength] = [edit.index, 0];
   for (const op of getOpsWithDeletesFirst(edit)) {
     const length = getOpLength(op);
-    if (op.insert !== undefined) followInsert(list, index, op.insert as string, origin);
-    else if (op.delete !== undefined) followDelete(list, index, index + length, origin);
-    else if (op.attributes !== undefined) followFormat(list, index, index + length, op.attributes, origin);
+    if (op.insert !== undefined) followInsert(list, index, length);
+    else if (op.delete !== undefined) followDelete(list, index, index + length, addresses, deletedLength);
+    else if (op.attributes !== undefined) followFormat(list, index, index + length, op.attributes);
     if (op.delete === undefined) index += length;
+    else deletedLength += length;
   }
   list.compactIfNeeded();
 }
@@ -76,11 +84,22 @@ function getOpsWithDeletesFirst({ ops, insertedLength, deletedLength }: Edit): E
   return reordered;
 }
 
-function readWords(readBase: RangeReader, start: number, end: number): Partial<Span> {
-  return { wordBefore: readWordBefore(readBase, start), wordAfter: readWordAfter(readBase, end) };
+function recordAddedLine(
+  list: SpanList,
+  step: Step,
+  { from, to, text, resultIndex }: Hunk,
+  readBase: RangeReader,
+): void {
+  if (from < to) return;
+  const isNewline = (index: number) => index < 0 || getRunText(readBase(index, index + 1)) === "\n";
+  const isBeforeLine = text.endsWith("\n") && isNewline(from - 1);
+  if (!isBeforeLine && !(text.startsWith("\n") && isNewline(from))) return;
+  const newlineIndex = isBeforeLine ? resultIndex + text.length - 1 : resultIndex;
+  const [spanIndex] = list.isolateRange(newlineIndex, newlineIndex + 1);
+  list.spans[spanIndex!]!.addedLine = { step, side: isBeforeLine ? "before" : "after" };
 }
 
-function deleteSpan(list: SpanList, step: Step, spanIndex: number, tombstone: Partial<Span>): void {
+function deleteSpan(list: SpanList, step: Step, spanIndex: number, deleted: DeletedText): void {
   const span = list.spans[spanIndex]!;
   countSpan(span, -1);
   list.resizeSpan(spanIndex, -span.length);
@@ -88,7 +107,8 @@ function deleteSpan(list: SpanList, step: Step, spanIndex: number, tombstone: Pa
     list.removeSpan(spanIndex);
     return;
   }
-  Object.assign(span, tombstone, { toggles: [...span.toggles, step], interference: null });
+  span.deleted = deleted;
+  span.toggles = [...span.toggles, step];
   countSpan(span, 1);
 }
 
@@ -109,66 +129,52 @@ function addFormatChange(
   }
 }
 
-function followInsert(list: SpanList, index: number, text: string, interference: Interference): void {
+/** The text precedes any tombstones at `index`. */
+function followInsert(list: SpanList, index: number, length: number): void {
   let spanIndex = list.findSpanIndex(index);
   const offset = index - list.foundStart;
   const found = list.spans[spanIndex]!;
-  if (found.deletedRuns === null && offset > 0) {
+  if (!isPlain(found) && offset > 0) {
     if (offset < found.length) list.splitSpan(spanIndex, offset);
     spanIndex++;
   }
-  // The text belongs in `right` if that is a tombstone, and otherwise between the two.
-  const [left, right] = [list.spans[spanIndex - 1], list.spans[spanIndex]!];
-  const isInside = left?.toggles.some((step) => right.toggles.includes(step)) === true;
-  if (left?.deletedRuns === null && (isInside || startsWithWord(text))) left.interference = interference;
-  if (right.deletedRuns !== null || isInside || endsWithWord(text)) right.interference = interference;
-  if (left !== undefined) left.adjacentInsert = left.nearChange = interference;
-  right.adjacentInsert = right.nearChange = interference;
-  if (right.deletedRuns !== null || isPlain(right)) list.resizeSpan(spanIndex, text.length);
-  else if (left !== undefined && isPlain(left)) list.resizeSpan(spanIndex - 1, text.length);
-  else list.insertSpan(spanIndex, createPlainSpan(text.length));
+  if (isPlain(list.spans[spanIndex]!)) list.resizeSpan(spanIndex, length);
+  else list.insertSpan(spanIndex, createPlainSpan(length));
 }
 
-function followDelete(list: SpanList, start: number, end: number, interference: Interference): void {
-  const firstIndex = list.findSpanIndex(start);
+/** @param offset where the deleted text starts in `addresses` */
+function followDelete(list: SpanList, start: number, end: number, addresses: AddressReader, offset: number): void {
+  const firstIndex = list.findSpanIndex(start + 1);
   let spanIndex = firstIndex;
-  for (let spanStart = list.foundStart; spanStart <= end; spanIndex++) {
+  for (let spanStart = list.foundStart; spanStart < end; spanIndex++) {
     const span = list.spans[spanIndex]!;
-    const spanEnd = spanStart + span.length;
-    span.nearChange = interference;
-    if (span.deletedRuns === null && start < spanEnd && spanStart < end) {
-      for (const step of span.toggles) step.deletion = interference;
+    const from = Math.max(start, spanStart);
+    spanStart += span.length;
+    const length = Math.min(end, spanStart) - from;
+    for (const address of isPlain(span) ? [] : addresses.readRange(offset + from - start, length)) {
+      if (address.seq === 0) continue;
+      for (const step of span.toggles) appendAddress(step.lostRemovals, address);
+      for (const { step } of span.formats) appendAddress(step.lostFormats, address);
     }
-    if (span.toggles.length > 0) {
-      if (start < spanStart) span.deletionBefore = interference;
-      if (spanEnd < end) span.deletionAfter = interference;
-    }
-    if (span.deletedRuns !== null && start < spanEnd && spanEnd < end) span.interference = interference;
     countSpan(span, -1);
-    list.resizeSpan(spanIndex, Math.max(start, spanStart) - Math.min(end, spanEnd));
+    list.resizeSpan(spanIndex, -length);
     countSpan(span, 1);
-    spanStart = spanEnd;
   }
   list.removeEmptySpans(firstIndex, spanIndex);
 }
 
-/** No step reverts an attribute that another edit has set since. */
-function followFormat(
-  list: SpanList,
-  start: number,
-  end: number,
-  attributes: Attributes,
-  interference: Interference,
-): void {
-  const inlineKeys = Object.keys(attributes).filter((key) => !isLineAttribute(key));
-  if (inlineKeys.length > 0) {
-    const changes = Object.fromEntries(inlineKeys.map((key) => [key, interference]));
-    for (let spanIndex = list.findSpanIndex(start), index = list.foundStart; index <= end; spanIndex++) {
-      const span = list.spans[spanIndex]!;
-      if (!isPlain(span)) span.adjacentFormats = { ...span.adjacentFormats, ...changes };
-      index += span.length;
-    }
+function appendAddress(addresses: Address[], address: Address): void {
+  const last = addresses.at(-1);
+  if (last === address) return;
+  if (last?.seq === address.seq && last.index + last.length === address.index) {
+    addresses[addresses.length - 1] = { ...last, length: last.length + address.length };
+  } else {
+    addresses.push(address);
   }
+}
+
+/** No step reverts an attribute that another edit has set since. */
+function followFormat(list: SpanList, start: number, end: number, attributes: Attributes): void {
   const firstIndex = list.findSpanIndex(start + 1);
   if (list.spans.slice(firstIndex, list.findSpanIndex(end) + 1).every(({ formats }) => formats.length === 0)) return;
   const omitKeys = (values: Attributes) => filterKeys(values, (key) => !(key in attributes));

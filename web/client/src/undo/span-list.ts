@@ -93,7 +93,7 @@ export class SpanList {
     let keptIndex = startIndex;
     for (let spanIndex = startIndex; spanIndex < endIndex; spanIndex++) {
       const span = this.spans[spanIndex]!;
-      if (span.length === 0 && span.deletedRuns === null) {
+      if (span.length === 0 && span.deleted === null) {
         this.#updateBlock(keptIndex, span.blockIndex, 0, -1);
       } else {
         this.spans[keptIndex] = span;
@@ -104,15 +104,11 @@ export class SpanList {
     this.#lengths.splice(keptIndex, endIndex - keptIndex);
   }
 
-  /** Moves the first `length` code units of a span to a new one before it. Those of a tombstone become plain. */
+  /** Moves the first `length` code units of a span to a new one before it. */
   splitSpan(spanIndex: number, length: number): void {
     const span = this.spans[spanIndex]!;
     this.resizeSpan(spanIndex, -length);
-    this.insertSpan(
-      spanIndex,
-      span.deletedRuns === null ? { ...span, length, wordAfter: null } : createPlainSpan(length),
-    );
-    if (span.deletedRuns === null) span.wordBefore = null;
+    this.insertSpan(spanIndex, { ...span, length });
   }
 
   /** Makes a span start at `index`, and returns the index of that span, which follows any tombstones there. */
@@ -127,9 +123,9 @@ export class SpanList {
   isolateRange(start: number, end: number): number[] {
     const isolated: number[] = [];
     for (let spanIndex = this.splitAtIndex(start), index = start; index < end; spanIndex++) {
-      const { length, deletedRuns } = this.spans[spanIndex]!;
+      const { length } = this.spans[spanIndex]!;
       if (length === 0) continue;
-      if (deletedRuns !== null || length > end - index) this.splitSpan(spanIndex, Math.min(length, end - index));
+      if (length > end - index) this.splitSpan(spanIndex, end - index);
       isolated.push(spanIndex);
       index += this.spans[spanIndex]!.length;
     }

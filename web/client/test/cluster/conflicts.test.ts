@@ -4,7 +4,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, describe, expect, it, onTestFinished, vi } from "vitest";
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type LatticeDocument } from "../../src/node.js";
-import { WATCH_MILLIS } from "../../src/sync/originals.js";
 import { applyChange, describeConflicts, parseEdit } from "../support/conflict-pairs.js";
 import { insertAt } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
@@ -57,7 +56,7 @@ async function mergeOffline(aliceChanges: string | string[], bobChanges: string 
   for (const change of [aliceChanges].flat()) applyChange(alice, change);
   for (const change of [bobChanges].flat()) applyChange(bob, change);
   await bob.waitUntilSaved();
-  if (isLate) await sleep(1.5 * WATCH_MILLIS);
+  if (isLate) await sleep(1.5 * 2000);
   alice.reconnect();
   await alice.waitUntilSaved();
   return copies;
@@ -128,7 +127,7 @@ describe.concurrent("an offline change", () => {
     }
   });
 
-  // Alice's copy sends these reports after a brief disconnect, if it learns of the conflict more than WATCH_MILLIS late.
+  // Alice's copy sends these reports after a brief disconnect, if it learns of the conflict more than 2000 late.
   it.fails.for([
     { first: "each\n[|Net.]", second: "each\n[\n|]", reportedText: "Net." },
     { first: "It is [|not ]", second: "It is [|not ]", reportedText: "not " },

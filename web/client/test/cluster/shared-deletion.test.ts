@@ -3,7 +3,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, describe, expect, it } from "vitest";
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { LatticeClient, type LatticeError } from "../../src/node.js";
-import { WATCH_MILLIS } from "../../src/sync/originals.js";
 import { applyChange } from "../support/conflict-pairs.js";
 
 const CLAUSE = "The Seller shall not be liable for delay.\n";
@@ -38,7 +37,7 @@ async function mergeDeletions(deletedText: string, offlineUser: "alice" | "bob")
   await online.waitUntilSaved();
   offline.reconnect();
   await offline.waitUntilSaved();
-  await sleep(2 * WATCH_MILLIS);
+  await sleep(2 * 2000);
   return { id, alice, bob };
 }
 
@@ -111,7 +110,7 @@ describe.concurrent("the undos of both users", () => {
       await expect.poll(() => bob.getConflicts().map(({ text }) => text.trim())).toEqual(["not"]);
 
       bob.undo();
-      await sleep(2 * WATCH_MILLIS);
+      await sleep(2 * 2000);
 
       expect(await freezeDocument(id)).toBe("open_conflicts");
     },

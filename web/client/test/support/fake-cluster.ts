@@ -45,7 +45,7 @@ export class FakeCluster extends SeededRuntime implements Platform {
   /** One way. */
   latencyMillis = 5;
   generation = 1;
-  featureLevel = 3;
+  featureLevel = 5;
   connectionCount = 0;
   snapshotCount = 0;
   isReachable: (url: string) => boolean = () => true;

@@ -229,6 +229,7 @@ export class FakeConnection implements Socket {
     delta: encodedDelta,
     isContinuation,
     originalsBytes,
+    declarationBytes,
   }: ReturnType<typeof readSubmit>): void {
     const isViewer = this.#role === "viewer";
     if (isViewer && !this.#isResumed) {
@@ -238,7 +239,10 @@ export class FakeConnection implements Socket {
     const { user, clientId } = this;
     const delta = new Delta(readEdit(new ByteReader(encodedDelta)).toOps());
     const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta, isContinuation };
-    if (originalsBytes > 0) submission.originals = encodedDelta.subarray(-originalsBytes);
+    const declarationStart = encodedDelta.length - declarationBytes;
+    if (originalsBytes > 0)
+      submission.originals = encodedDelta.subarray(declarationStart - originalsBytes, declarationStart);
+    if (declarationBytes > 0) submission.declaration = encodedDelta.subarray(declarationStart);
     this.cluster.submissions.push(submission);
     if (this.cluster.ignoresSubmissions) return;
     const outcome = this.cluster.log.submitEdit(submission, isViewer);

@@ -14,6 +14,7 @@ export interface Submission extends LogEntry {
   attempt: number;
   isContinuation?: boolean;
   originals?: Uint8Array;
+  declaration?: Uint8Array;
 }
 
 interface ClientRecord {

@@ -30,6 +30,7 @@ export function readSubmit(reader: ByteReader) {
     delta: reader.readBytes(),
     isContinuation: reader.readBoolean(),
     originalsBytes: reader.readVarint(),
+    declarationBytes: reader.position < reader.limit ? reader.readVarint() : 0,
   };
 }
 
