@@ -15,6 +15,10 @@
       <artifactId>lattice-history</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.lattice</groupId>
+      <artifactId>lattice-conflict</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>

@@ -129,47 +129,6 @@ public final class TransformBuffer {
         return cost;
     }
 
-    /**
-     * Returns whether another client's entry may have changed text within {@code distance} of the last of {@code edits},
-     * which apply in order to version {@code baseSeq}.
-     */
-    public boolean hasNearEntry(List<PendingEdit> edits, long baseSeq, int distance) {
-        Delta edit = edits.get(edits.size() - 1).delta();
-        int margin = distance;
-        for (PendingEdit earlier : edits.subList(0, edits.size() - 1)) {
-            margin += Math.abs(earlier.delta().getLengthChange());
-        }
-        int rangeStart = edit.getStartIndex() - margin;
-        int rangeEnd = edit.getBaseLength() + margin;
-        for (int index = findIndexAfter(baseSeq); index < end; ) {
-            BlockSummary summary = summaries[index];
-            int shift = summary == null ? BlockSummary.TOUCHED : summary.findShift(rangeStart, rangeEnd);
-            if (shift != BlockSummary.TOUCHED) {
-                rangeStart += shift;
-                rangeEnd += shift;
-                index += BlockSummary.ENTRY_COUNT;
-                continue;
-            }
-            long seq = seqs[index];
-            long shape = shapes[index];
-            Delta entry = generalEntries[index++];
-            int entryStart = entry == null ? SimpleShapes.getPosition(shape) : entry.getStartIndex();
-            int lengthChange = entry == null ? SimpleShapes.getLengthChange(shape) : entry.getLengthChange();
-            int entryEnd = entry == null ? entryStart - Math.min(lengthChange, 0) : entry.getBaseLength();
-            if (entryEnd < rangeStart) {
-                rangeStart += lengthChange;
-                rangeEnd += lengthChange;
-            } else if (entryStart <= rangeEnd && shape != SimpleShapes.EMPTY) {
-                if (edits.stream().noneMatch(own -> own.seq() == seq)) {
-                    return true;
-                }
-                rangeStart = Math.min(rangeStart, entryStart);
-                rangeEnd = Math.max(rangeEnd, entryEnd) + lengthChange;
-            }
-        }
-        return false;
-    }
-
     private void transformPipeline(EditPipeline pipeline, int firstIndex, int endIndex) {
         int index = firstIndex;
         while ((index = pipeline.shiftPastBlocks(summaries, index, endIndex)) < endIndex) {

@@ -33,6 +33,8 @@ public final class Limits {
     private static final Pattern DOCUMENT_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}");
     private static final Pattern CLIENT_ID = Pattern.compile("[A-Za-z0-9_.:-]{1,64}");
 
+    private static final Pattern REPAIR_CLIENT_ID = Pattern.compile("repair:[0-9]+");
+
     private Limits() {}
 
     public static boolean isValidDocumentId(String documentId) {
@@ -41,6 +43,12 @@ public final class Limits {
 
     public static boolean isValidClientId(String clientId) {
         return CLIENT_ID.matcher(clientId).matches();
+    }
+
+    /** Returns whether only the servers may use {@code clientId}. */
+    public static boolean isReservedClientId(String clientId) {
+        return RestoreClientId.isRestore(clientId)
+                || REPAIR_CLIENT_ID.matcher(clientId).matches();
     }
 
     /** Returns whether {@code text} has 1 to {@code maxLength} units, and neither a control character nor a lone surrogate. */

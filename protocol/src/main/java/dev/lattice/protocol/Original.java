@@ -4,8 +4,10 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.OutlineCodec;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Consecutive edits of one client, as they applied to version {@code baseSeq}. See docs/protocol.md#originals.
@@ -13,6 +15,9 @@ import java.util.List;
  * @param clientId a client of the reporting user, or empty for the one that reports
  */
 public record Original(long baseSeq, long firstClientSeq, List<Edit> edits, String clientId) implements Encodable {
+    /** Bounds the heap: an edit can have two bytes, and is two objects. */
+    static final int MAX_EDIT_COUNT = 1 << 18;
+
     public Original(long baseSeq, long firstClientSeq, List<Edit> edits) {
         this(baseSeq, firstClientSeq, edits, "");
     }
@@ -25,11 +30,17 @@ public record Original(long baseSeq, long firstClientSeq, List<Edit> edits, Stri
     }
 
     public static Original readFrom(ByteReader reader) {
-        return new Original(
-                reader.readVarint(),
-                reader.readVarint(),
-                reader.readList(fields -> new Edit(fields.readBoolean(), fields.readBytes())),
-                reader.readString());
+        long baseSeq = reader.readVarint();
+        long firstClientSeq = reader.readVarint();
+        int editCount = reader.readVarint32();
+        if (editCount > MAX_EDIT_COUNT) {
+            throw new MalformedDataException(
+                    "An original has editCount=" + editCount + ", which exceeds " + MAX_EDIT_COUNT);
+        }
+        List<Edit> edits = Stream.generate(() -> new Edit(reader.readBoolean(), reader.readBytes()))
+                .limit(editCount)
+                .toList();
+        return new Original(baseSeq, firstClientSeq, edits, reader.readString());
     }
 
     @Override

@@ -3,7 +3,9 @@ package dev.lattice.protocol;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -20,6 +22,8 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
     /** No original starts with this byte, because its {@code baseSeq} is positive. */
     private static final int SEPARATOR = 0;
 
+    private static final byte[] ANNOUNCEMENT = new Original(1, 0, List.of()).toBytes();
+
     /** Follows the original of a client that does not repair line formats. An owner of 0.3.0 ignores it, because it has no edits. */
     private static final byte[] LINE_FORMAT_REQUEST = new Original(1, 1, List.of()).toBytes();
 
@@ -33,16 +37,6 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
                         .toByteArray();
     }
 
-    /** Returns whether that request was next in {@code encoded}. */
-    public static boolean skipLineFormatRequest(ByteReader encoded) {
-        int start = encoded.getPosition();
-        int length = Math.min(LINE_FORMAT_REQUEST.length, encoded.getRemainingBytes());
-        boolean isRequest = Arrays.equals(
-                encoded.getBuffer(), start, start + length, LINE_FORMAT_REQUEST, 0, LINE_FORMAT_REQUEST.length);
-        encoded.skipBytes(isRequest ? length : 0);
-        return isRequest;
-    }
-
     /** Returns {@code encoded} followed by {@code provisional}, or alone if both would exceed the limit. */
     public static byte[] appendProvisional(byte[] encoded, byte[] provisional) {
         return provisional.length == 0 || encoded.length + provisional.length >= Limits.MAX_ORIGINALS_BYTES
@@ -52,13 +46,6 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
                         .writeByte(SEPARATOR)
                         .writeRaw(provisional)
                         .toByteArray();
-    }
-
-    /** Returns whether a separator was next in {@code encoded}, which must have a byte left. */
-    public static boolean skipSeparator(ByteReader encoded) {
-        boolean isSeparator = encoded.getBuffer()[encoded.getPosition()] == SEPARATOR;
-        encoded.skipBytes(isSeparator ? 1 : 0);
-        return isSeparator;
     }
 
     /** Returns the original of an edit that its sender has not transformed. Only its format changes can exceed the limit, and are then omitted. */
@@ -90,6 +77,36 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
                 .writeRaw(original.toBytes())
                 .toByteArray();
         return new Originals(appendProvisional(encoded, timely), firstReadableSeq);
+    }
+
+    /** Returns these originals without an announcement, which asked an owner of release 0.4.0 to wait for a mark. */
+    public Originals removeAnnouncement() {
+        int length = ANNOUNCEMENT.length;
+        return encoded.length >= length && Arrays.equals(encoded, 0, length, ANNOUNCEMENT, 0, length)
+                ? new Originals(Arrays.copyOfRange(encoded, length, encoded.length), firstReadableSeq)
+                : this;
+    }
+
+    /** Returns the originals of every kind that have edits, up to the first that is malformed or exceeds a limit. */
+    public List<Original> decodeOriginals() {
+        List<Original> originals = new ArrayList<>();
+        var reader = new ByteReader(encoded);
+        try {
+            for (int editCount = 0; reader.hasRemaining() && editCount < Original.MAX_EDIT_COUNT; ) {
+                if (encoded[reader.getPosition()] == SEPARATOR) {
+                    reader.skipBytes(1);
+                    continue;
+                }
+                Original original = Original.readFrom(reader);
+                editCount += original.edits().size();
+                if (!original.edits().isEmpty()) {
+                    originals.add(original);
+                }
+            }
+        } catch (MalformedDataException exception) {
+            return originals;
+        }
+        return originals;
     }
 
     public boolean isEmpty() {

@@ -3,34 +3,44 @@ package dev.lattice.protocol;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log keeps beside an {@link Entry} from feature level 5. No client receives it.
  *
- * @param declaration encoded, or empty if the entry has none
- * @param firstReadableSeq the earliest version that the entry's user has shown it may read, or {@link Originals#NO_READABLE_SEQ}
+ * @param declaration an encoded {@link Declaration}, or empty if the entry has none
+ * @param originals those of a client below that level. Empty without a declaration
  */
-public record Provenance(byte[] declaration, long firstReadableSeq) implements Encodable {
-    public static final Provenance NONE = new Provenance(new byte[0], Originals.NO_READABLE_SEQ);
+public record Provenance(byte[] declaration, Originals originals) implements Encodable {
+    public static final Provenance NONE = new Provenance(new byte[0], Originals.NONE);
+
+    public static Provenance fromDeclaration(Declaration declaration) {
+        return new Provenance(declaration.encode(), Originals.NONE);
+    }
 
     public static Provenance readFrom(ByteReader reader) {
-        byte[] declaration = reader.readBytes();
-        if (declaration.length == 0) {
-            return NONE;
-        }
-        long firstReadableSeq = reader.readVarint();
-        return new Provenance(declaration, firstReadableSeq == 0 ? Originals.NO_READABLE_SEQ : firstReadableSeq);
+        int header = reader.readVarint32();
+        return header == 0
+                ? NONE
+                : new Provenance(
+                        reader.readRaw(header / 2), header % 2 == 0 ? Originals.NONE : Originals.readAppended(reader));
     }
 
     public boolean isEmpty() {
         return declaration.length == 0;
     }
 
+    public int getByteCount() {
+        return declaration.length + originals.encoded().length;
+    }
+
+    public @Nullable Declaration decodeDeclaration() {
+        return isEmpty() ? null : Declaration.decode(declaration);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeBytes(declaration);
-        if (!isEmpty()) {
-            writer.writeVarint(firstReadableSeq == Originals.NO_READABLE_SEQ ? 0 : firstReadableSeq);
-        }
+        originals.writeAppended(writer.writeVarint(2L * declaration.length + (originals.isEmpty() ? 0 : 1))
+                .writeRaw(declaration));
     }
 }

@@ -103,7 +103,8 @@ public final class SequencerNode {
                     settings,
                     shards,
                     activeDocuments,
-                    new ConflictWorkers(environment.loop(), environment.getClusterLevel(), metrics),
+                    new ConflictWorkers(
+                            environment.loop(), environment.getClusterLevel(), settings, activeDocuments, metrics),
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata(), revocationStore),
                     new KeyedRequests(shards),

@@ -31,7 +31,7 @@ final class ClusterRun {
     private static final Duration MAX_RETURN_DELAY = Duration.ofSeconds(60);
     private static final Duration PROBATION_TIMEOUT = Duration.ofSeconds(640);
     private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(2);
-    private static final Duration MAX_CHECK_PAUSE = Duration.ofMillis(100);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     final ScheduleContext context;
@@ -72,7 +72,10 @@ final class ClusterRun {
         workload.checkConvergence();
         for (DocumentHistory history : cluster.getCommitCheck().listHistories()) {
             history.checkIntents();
-            waitForConflictChecks(history);
+            waitUntil(
+                    "the conflict checks of " + history.getDocumentId(),
+                    CONVERGENCE_TIME,
+                    () -> !history.hasPendingCheck());
             if (history.checkConflicts() > 0) {
                 context.countPath("check.conflicts");
             }
@@ -82,29 +85,6 @@ final class ClusterRun {
         waitUntil("the expiry of abandoned uploads", REPAIR_TIMEOUT, this::areUploadsExpired);
         waitForRoutes();
         checkBackgroundFailures();
-    }
-
-    /** An owner pauses after each check, which reads the disk twice. So a backlog takes time, but must never stall. */
-    private void waitForConflictChecks(DocumentHistory history) {
-        int backlogCount = countPendingChecks();
-        Duration checkTime =
-                MAX_CHECK_PAUSE.plus(cluster.getSettings().maxDiskDelay().multipliedBy(2));
-        long deadlineNanos =
-                context.getNanoTime() + Math.max(CONVERGENCE_TIME.toNanos(), backlogCount * checkTime.toNanos());
-        while (history.hasPendingCheck()) {
-            int pendingCount = countPendingChecks();
-            waitUntil(
-                    "the conflict checks of %s, with pendingCount=%d of backlogCount=%d"
-                            .formatted(history.getDocumentId(), pendingCount, backlogCount),
-                    Duration.ofNanos(Math.min(CONVERGENCE_TIME.toNanos(), deadlineNanos - context.getNanoTime())),
-                    () -> countPendingChecks() < pendingCount);
-        }
-    }
-
-    private int countPendingChecks() {
-        return cluster.getCommitCheck().listHistories().stream()
-                .mapToInt(DocumentHistory::countPendingChecks)
-                .sum();
     }
 
     /** A gateway on probation refuses the clients that return to it, so their time starts when no gateway is degraded. */

@@ -71,7 +71,6 @@ class SeedSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An owner change delays the paced checks", withExceptions = AssertionError.class)
     void conflictChecksEndInTimeDespiteOwnerChange() throws InterruptedException, ExecutionException {
         assertSeedPasses(50_527_793);
     }

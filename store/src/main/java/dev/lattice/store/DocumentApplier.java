@@ -297,6 +297,11 @@ public final class DocumentApplier implements EntryApplier {
                 head = head.applyRecord(record);
                 batch.put(
                         keys.createConflictKey(report.mark().conflict().id()), StoredFormat.encodeValue(report.mark()));
+            } else if (record instanceof LogRecord.DisputeCheckpoint checkpoint) {
+                head = head.applyRecord(record);
+                batch.put(
+                        keys.createDisputesKey(),
+                        StoredFormat.encodeValue(writer -> writer.writeBytes(checkpoint.bytes())));
             } else if (record instanceof LogRecord.ReadAccess access) {
                 batch.put(
                         keys.createAccessKey(access.user(), access.firstReadableSeq(), access.seq()),
@@ -312,9 +317,7 @@ public final class DocumentApplier implements EntryApplier {
                 batch.delete(keys.createCheckKey(completion.seq()));
             } else if (record instanceof LogRecord.ConflictResolution resolution) {
                 batch.delete(keys.createConflictKey(resolution.conflictId()));
-                batch.put(
-                        keys.createResolutionKey(resolution.conflictId()),
-                        StoredFormat.encodeValue(resolution::writeChoices));
+                batch.put(keys.createResolutionKey(resolution.conflictId()), StoredFormat.encodeValue(writer -> {}));
             } else {
                 head = head.applyRecord(record);
             }
@@ -398,7 +401,7 @@ public final class DocumentApplier implements EntryApplier {
             schedule = newSchedule;
             chunk.add(entry);
             provenances.add(record.provenance());
-            chunkDeltaBytes += entry.delta().length + record.provenance().declaration().length;
+            chunkDeltaBytes += entry.delta().length + record.provenance().getByteCount();
             if (chunk.size() == HistoryChunk.MAX_ENTRIES || chunkDeltaBytes >= HistoryChunk.TARGET_DELTA_BYTES) {
                 writeChunk();
             }

@@ -100,7 +100,7 @@ public record DocumentHead(
         if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
             return new DocumentHead(nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false);
         }
-        if ((record instanceof LogRecord.ConflictReport || record instanceof LogRecord.CheckCompletion) && !deleted) {
+        if ((ConflictState.storesConflicts(record) || record instanceof LogRecord.CheckCompletion) && !deleted) {
             return new DocumentHead(nonce, seq, freeze, false, conflicts.applyRecord(record), schemaVersion, false);
         }
         if (!(record instanceof LogRecord.Numbered numbered) || numbered.seq() <= seq) {

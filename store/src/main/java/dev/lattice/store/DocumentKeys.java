@@ -15,6 +15,7 @@ final class DocumentKeys {
     private static final int ACCESS = 'a';
     private static final int BASE = 'b';
     private static final int CLIENT = 'c';
+    private static final int DISPUTES = 'd';
     private static final int HISTORY = 'h';
     private static final int CONFLICT = 'k';
     private static final int RESOLUTION = 'l';
@@ -136,11 +137,14 @@ final class DocumentKeys {
         return startKey(CONFLICT).writeInt64(conflictId).toByteArray();
     }
 
+    byte[] createDisputesKey() {
+        return startKey(DISPUTES).toByteArray();
+    }
+
     byte[] createResolutionKey(long conflictId) {
         return startKey(RESOLUTION).writeInt64(conflictId).toByteArray();
     }
 
-    /** The first key of {@code user} has the earliest version. */
     byte[] createAccessKey(String user, long firstReadableSeq, long seq) {
         return startKey(ACCESS)
                 .writeString(user)

@@ -85,9 +85,8 @@ public sealed interface LogRecord {
             case EditBase.KIND -> new EditBase(documentId, reader.readVarint(), reader.readVarint());
             case FormatCost.KIND -> new FormatCost(documentId, reader.readVarint());
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
-            case ConflictResolution.KIND ->
-                new ConflictResolution(
-                        documentId, reader.readVarint(), reader.hasRemaining() ? StoredChoices.readFrom(reader) : null);
+            case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
+            case DisputeCheckpoint.KIND -> new DisputeCheckpoint(documentId, reader.readBytes());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
             case Deletion.KIND -> new Deletion(documentId);
             case Restoration.KIND ->
@@ -227,8 +226,7 @@ public sealed interface LogRecord {
         @Override
         public byte[] encode() {
             if (!provenance.isEmpty()) {
-                ByteWriter writer = startRecord(
-                                DECLARED_KIND, documentId, entry.length + provenance.declaration().length)
+                ByteWriter writer = startRecord(DECLARED_KIND, documentId, entry.length + provenance.getByteCount())
                         .writeVarint(seq)
                         .writeBytes(entry)
                         .writeVarint(schemaVersion);
@@ -243,7 +241,7 @@ public sealed interface LogRecord {
         }
     }
 
-    /** Removes the {@link PendingCheck} of entry {@code seq}, whose conflicts precede this record. */
+    /** The entries through {@code seq} are checked, and their conflicts precede this record. Removes the {@link PendingCheck} of entry {@code seq}. */
     record CheckCompletion(String documentId, long seq) implements LogRecord {
         private static final int KIND = 18;
 
@@ -253,7 +251,7 @@ public sealed interface LogRecord {
         }
     }
 
-    /** With the next entry, {@code seq}, {@code user} shows that it may read the versions from {@code firstReadableSeq}. */
+    /** Written by release 0.4.0 and never read. Its value is stored, so that the replicas of all releases are equal. */
     record ReadAccess(String documentId, long seq, String user, long firstReadableSeq) implements LogRecord {
         private static final int KIND = 19;
 
@@ -267,7 +265,7 @@ public sealed interface LogRecord {
         }
     }
 
-    /** The author of the next entry, {@code seq}, had seen no other client's entry after {@code baseSeq}. */
+    /** Like {@link ReadAccess}. */
     record EditBase(String documentId, long seq, long baseSeq) implements LogRecord {
         private static final int KIND = 20;
 
@@ -365,30 +363,23 @@ public sealed interface LogRecord {
         }
     }
 
-    /**
-     * Ends a conflict permanently, so that a report that is still in flight does not open it again.
-     *
-     * @param choices null unless a user has dismissed a conflict with wordings, and below feature level 4
-     */
-    record ConflictResolution(
-            String documentId, long conflictId, @Nullable StoredChoices choices) implements LogRecord {
+    /** Removes the {@link StoredMark} with this ID, if any, and makes every later request to store one with it a repetition. */
+    record ConflictResolution(String documentId, long conflictId) implements LogRecord {
         private static final int KIND = 17;
-
-        public ConflictResolution(String documentId, long conflictId) {
-            this(documentId, conflictId, null);
-        }
 
         @Override
         public byte[] encode() {
-            ByteWriter writer = startRecord(KIND, documentId, 0).writeVarint(conflictId);
-            writeChoices(writer);
-            return writer.toByteArray();
+            return startRecord(KIND, documentId, 0).writeVarint(conflictId).toByteArray();
         }
+    }
 
-        void writeChoices(ByteWriter writer) {
-            if (choices != null) {
-                choices.writeTo(writer);
-            }
+    /** Replaces the document's disputes, and supersedes every {@link StoredMark}. Empty {@code bytes} mean that there is none. */
+    record DisputeCheckpoint(String documentId, byte[] bytes) implements LogRecord {
+        private static final int KIND = 42;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, bytes.length).writeBytes(bytes).toByteArray();
         }
     }
 

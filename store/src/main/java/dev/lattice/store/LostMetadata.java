@@ -33,6 +33,7 @@ final class LostMetadata {
 
     private static ConflictState rebuildConflictState(ConflictState stored, KeyValueReader store, DocumentKeys keys) {
         boolean hasHadConflicts = stored.hasHadConflicts()
+                || store.get(keys.createDisputesKey()) != null
                 || store.findLast(keys.createConflictKey(0), keys.createConflictKey(Long.MAX_VALUE)) != null;
         List<Long> pendingSeqs = new ArrayList<>();
         store.scanRange(

@@ -5,9 +5,11 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -117,12 +119,19 @@ final class RandomDocumentLog {
     private void addEdit(byte[] delta) {
         seq++;
         originalsSeq = random.nextInt(3) == 0 ? seq : originalsSeq;
-        records.add(new LogRecord.Edit(
-                documentId,
-                seq,
-                new Entry("user", "client-" + random.nextInt(3), seq, seq, delta).toBytes(),
-                Schema.INITIAL_VERSION,
-                originalsSeq == seq ? new Originals(new byte[] {1}, 1) : Originals.NONE));
+        byte[] entry = new Entry("user", "client-" + random.nextInt(3), seq, seq, delta).toBytes();
+        Originals originals = originalsSeq == seq ? new Originals(new byte[] {1}, 1) : Originals.NONE;
+        records.add(
+                seq % 2 == 0
+                        ? new LogRecord.Edit(documentId, seq, entry, Schema.INITIAL_VERSION, originals)
+                        : new LogRecord.Edit(
+                                documentId,
+                                seq,
+                                entry,
+                                Schema.INITIAL_VERSION,
+                                Originals.NONE,
+                                new Provenance(Declaration.derive(seq, 1).encode(), originals),
+                                originalsSeq == seq));
     }
 
     private LogRecord createRefusal() {
@@ -140,12 +149,11 @@ final class RandomDocumentLog {
             case 1 -> new LogRecord.VersionName(documentId, versionSeq, id == 1 ? "" : "Draft " + id);
             case 2 ->
                 new LogRecord.ConflictReport(
-                        documentId, StoredMark.withoutText(new Conflict(id, seq, 0, 1, List.of(), List.of())));
+                        documentId, StoredMark.fromConflict(new Conflict(id, seq, 0, 1, List.of(), List.of()), false));
             case 3 ->
-                new LogRecord.ConflictResolution(
-                        documentId,
-                        id,
-                        id == 1 ? new StoredChoices(1, seq + 1, seq, 0, 1, 1, List.of(-7L), List.of("user")) : null);
+                id == 1
+                        ? new LogRecord.DisputeCheckpoint(documentId, new byte[] {(byte) seq})
+                        : new LogRecord.ConflictResolution(documentId, id);
             case 4 ->
                 originalsSeq == 0 ? createUnnumberedRecord() : new LogRecord.CheckCompletion(documentId, originalsSeq);
             case 5 -> new LogRecord.UploadExpiry(documentId);

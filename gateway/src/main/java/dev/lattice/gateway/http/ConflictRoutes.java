@@ -34,8 +34,10 @@ final class ConflictRoutes {
                             call -> commitChange(
                                     call,
                                     new DocumentRequest.ResolveConflict(
-                                            parseConflictId(call), call.getQueryFlag("reverted"))))
-                    .withQueryParameters("reverted"));
+                                            parseConflictId(call),
+                                            call.getQueryFlag("reverted"),
+                                            call.findQueryNumber("seq", 1).orElse(0))))
+                    .withQueryParameters("reverted", "seq"));
 
     private ConflictRoutes() {}
 

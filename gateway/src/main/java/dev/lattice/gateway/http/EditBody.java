@@ -9,7 +9,6 @@ import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
-import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
@@ -27,6 +26,7 @@ final class EditBody {
     private String clientId = "";
     private long clientSeq;
     private long baseSeq;
+    private long conflictId;
     private byte @Nullable [] delta;
     private @Nullable Delta parsedDelta;
     private byte[] originals = {};
@@ -44,8 +44,8 @@ final class EditBody {
         if (!Limits.isValidClientId(edit.clientId)) {
             throw Json.createMalformed("Field clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
         }
-        if (RestoreClientId.isRestore(edit.clientId)) {
-            throw Json.createMalformed("clientId=" + edit.clientId + " is reserved for restores");
+        if (Limits.isReservedClientId(edit.clientId)) {
+            throw Json.createMalformed("clientId=" + edit.clientId + " is reserved for restores and repairs");
         }
         if (edit.parsedDelta != null) {
             edit.originals = Originals.encodeEdit(edit.clientSeq, edit.baseSeq, edit.parsedDelta);
@@ -66,7 +66,8 @@ final class EditBody {
                 baseSeq,
                 Objects.requireNonNull(delta),
                 call.createOriginals(originals, resumeToken),
-                call.getAuthorName());
+                call.getAuthorName(),
+                conflictId);
     }
 
     /** Replaces the owner's rejection of the placeholder with the real cause. */
@@ -89,6 +90,7 @@ final class EditBody {
             case "clientId" -> clientId = Json.readString(name, parser);
             case "clientSeq" -> clientSeq = Json.readPositiveLong(name, parser);
             case "baseSeq" -> baseSeq = Json.readPositiveLong(name, parser);
+            case "conflictId" -> conflictId = ApiCall.parseNumber(name, Json.readString(name, parser), 1);
             case "resumeToken" -> resumeToken = readResumeToken(name, parser);
             case "delta" -> readDelta(parser);
             default -> throw Json.createMalformed("Unknown field " + name);

@@ -14,7 +14,6 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
-import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.LatencyReport;
@@ -500,8 +499,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         if (!Limits.isValidClientId(open.clientId())) {
             throw new MalformedDataException("clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
         }
-        if (RestoreClientId.isRestore(open.clientId())) {
-            throw new MalformedDataException("clientId=" + open.clientId() + " is reserved for restores");
+        if (Limits.isReservedClientId(open.clientId())) {
+            throw new MalformedDataException("clientId=" + open.clientId() + " is reserved for restores and repairs");
         }
         if (open.generation() == 0 && open.seq() != 0) {
             throw new MalformedDataException("resuming from seq=" + open.seq() + " requires a generation");

@@ -44,7 +44,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readVarint(),
                         fields.readBytes(),
                         Originals.readAppended(fields),
-                        Author.readAppendedName(fields));
+                        Author.readAppendedName(fields),
+                        fields.hasRemaining() ? fields.readVarint() : 0);
             case ReadPlacement.TYPE -> new ReadPlacement();
             case FindVersion.TYPE -> new FindVersion(fields.readVarint());
             case ListVersions.TYPE ->
@@ -65,7 +66,10 @@ public sealed interface DocumentRequest extends TypedMessage {
             case StoreConflict.TYPE ->
                 new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
             case ResolveConflict.TYPE ->
-                new ResolveConflict(fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
+                new ResolveConflict(
+                        fields.readVarint(),
+                        fields.hasRemaining() && fields.readBoolean(),
+                        fields.hasRemaining() ? fields.readVarint() : 0);
             case ListConflicts.TYPE -> new ListConflicts(fields.readString());
             case Delete.TYPE -> new Delete();
             case Revoke.TYPE ->
@@ -189,7 +193,10 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** An edit that is not pipelined. Answered by {@code Committed}, with the original number for a duplicate. */
+    /** An edit that is not pipelined. Answered by {@code Committed}, with the original number for a duplicate.
+     *
+     * @param conflictId the conflict of which this edit chooses a wording, or 0
+     */
     record SubmitEdit(
             String user,
             String clientId,
@@ -197,9 +204,21 @@ public sealed interface DocumentRequest extends TypedMessage {
             long baseSeq,
             byte[] delta,
             Originals originals,
-            String authorName)
+            String authorName,
+            long conflictId)
             implements DocumentRequest {
         public static final int TYPE = 4;
+
+        public SubmitEdit(
+                String user,
+                String clientId,
+                long clientSeq,
+                long baseSeq,
+                byte[] delta,
+                Originals originals,
+                String authorName) {
+            this(user, clientId, clientSeq, baseSeq, delta, originals, authorName, 0);
+        }
 
         public SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta) {
             this(user, clientId, clientSeq, baseSeq, delta, Originals.NONE);
@@ -222,7 +241,9 @@ public sealed interface DocumentRequest extends TypedMessage {
                     .writeVarint(clientSeq)
                     .writeVarint(baseSeq)
                     .writeBytes(delta);
-            if (authorName.isEmpty()) {
+            if (conflictId != 0) {
+                originals.writeField(writer).writeString(authorName).writeVarint(conflictId);
+            } else if (authorName.isEmpty()) {
                 originals.writeAppended(writer);
             } else {
                 (originals.isEmpty() ? Originals.NONE : originals)
@@ -484,12 +505,17 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Resolves a conflict permanently. Answered by {@code Committed} with {@code seq} 0. */
-    record ResolveConflict(long conflictId, boolean isReverted) implements DocumentRequest {
+    /**
+     * Dismisses a conflict. Answered by {@code Committed} with {@code seq} 0.
+     *
+     * @param isReverted matters only to an owner of release 0.4.0
+     * @param marksSeq the version in which the caller saw the conflict, or 0
+     */
+    record ResolveConflict(long conflictId, boolean isReverted, long marksSeq) implements DocumentRequest {
         public static final int TYPE = 49;
 
         public ResolveConflict(long conflictId) {
-            this(conflictId, false);
+            this(conflictId, false, 0);
         }
 
         @Override
@@ -499,7 +525,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(conflictId).writeBoolean(isReverted);
+            writer.writeVarint(conflictId).writeBoolean(isReverted).writeVarint(marksSeq);
         }
     }
 

@@ -1,282 +1,347 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.conflict.OpenConflict;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
-import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.conflict.ConflictChecker.Result;
+import dev.lattice.sequencer.conflict.ConflictChecker.Round;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
-import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.LogRecord;
-import dev.lattice.store.StoredChoices;
-import dev.lattice.store.StoredMark;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The only writer of one document's marks. It works in <em>rounds</em>: off the event loop, it advances the marks to the
- * committed version and applies all that has queued up. Then it logs the changes, announces them and answers the queries.
- * So a keystroke costs the event loop nothing, and many requests share one read.
+ * The only writer of one document's conflicts. It works in <em>rounds</em>: off the event loop, its {@link ConflictChecker} advances to
+ * the committed version. Then it logs the result, announces the changes and answers the queries.
+ *
+ * <p>Conflicts follow from the stored state and the entries after it, so a new owner finds the same ones. They are therefore logged only
+ * once a second, unless a request changes them or depends on the log.
  */
-public final class ConflictWorker implements DocumentLog.Listener {
+final class ConflictWorker implements DocumentLog.Listener {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int MAX_IDLE_INTERVAL_COUNT = 50;
+
+    /** Lets many requests share a round. */
+    private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_QUERY_COUNT = 10_000;
 
-    /** {@code tryAnswer} returns false to be asked again after the next round. */
-    private record Query(Predicate<MarkTable> tryAnswer, Consumer<Failure> onFailure) {}
-
-    /** What has queued up for one round. */
-    private static final class Inbox {
-        final List<StoredMark> additions = new ArrayList<>();
-        final List<Long> dismissedIds = new ArrayList<>();
-        final List<Long> revertedIds = new ArrayList<>();
-        final List<Long> checkedSeqs = new ArrayList<>();
-        final List<Query> queries = new ArrayList<>();
-
-        /** Those of {@link #additions} that checks have found. */
-        final List<StoredMark> checkedMarks = new ArrayList<>();
-
-        boolean storesMarks;
-        boolean hasPendingCheck;
-    }
-
+    private final ConflictWorkers workers;
     private final DocumentLog document;
     private final EventLoop loop;
-    private final ClusterLevel clusterLevel;
-    private final Runnable onStopped;
-    private final CheckRunner checks;
-    private final MarkTable table = new MarkTable();
-    private final RecentDismissals dismissals = new RecentDismissals();
-    private Inbox inbox = new Inbox();
-    private List<Query> runningQueries = List.of();
+    private final MarkAnnouncer announcer;
 
-    /** Whether a round, or the interval after one, is in progress. */
-    private boolean isBusy;
+    /** Null until the first round, and after a failure. Only the running round uses it. */
+    private @Nullable ConflictChecker checker;
 
+    /** That of the checker's last round. */
+    private @Nullable Result lastResult;
+
+    private List<ConflictQuery> waitingQueries = new ArrayList<>();
+    private List<ConflictQuery> runningQueries = List.of();
+    private EventLoop.@Nullable Timer timer;
+    private long timerNanos;
+    private long lastRoundNanos;
+    private long lastStoreNanos;
+    private long lastCommitNanos;
+    private long retryNanos;
+    private boolean isRunning;
     private boolean isStopped;
-    private long roundCount;
 
-    ConflictWorker(
-            DocumentLog document,
-            EventLoop loop,
-            ClusterLevel clusterLevel,
-            CheckPacer pacer,
-            SequencerMetrics metrics,
-            Runnable onStopped) {
+    ConflictWorker(ConflictWorkers workers, DocumentLog document) {
+        this.workers = workers;
         this.document = document;
-        this.loop = loop;
-        this.clusterLevel = clusterLevel;
-        this.onStopped = onStopped;
-        checks = new CheckRunner(document, loop, pacer, metrics, this::addCheckResult, this::handleFailure);
+        loop = workers.loop;
+        announcer = new MarkAnnouncer(document, workers.metrics);
+        lastStoreNanos = loop.getNanoTime();
+        lastRoundNanos = lastStoreNanos - ROUND_INTERVAL_NANOS;
+        lastCommitNanos = lastStoreNanos;
+        retryNanos = lastStoreNanos;
         document.addListener(this);
     }
 
-    /** Adds {@code mark}, which must be in a committed version, in the round of the next {@link #queryMarks}. */
-    public void addMark(StoredMark mark) {
-        inbox.additions.add(mark);
-    }
-
-    /** Removes a mark for good, in the round of the next {@link #queryMarks}. */
-    public void dismissMark(long conflictId, boolean isReverted) {
-        (isReverted ? inbox.revertedIds : inbox.dismissedIds).add(conflictId);
-    }
-
-    /** Passes the committed marks to {@code tryAnswer} after each round that starts from now on, until it returns true. */
-    public void queryMarks(Predicate<MarkTable> tryAnswer, Consumer<Failure> onFailure) {
-        inbox.queries.add(new Query(tryAnswer, onFailure));
-        onCommitted();
-    }
-
-    /** Returns, during a query, whether a pending check or a queued mark can add a conflict. */
-    public boolean expectsMarks() {
-        return document.hasPendingCheck() || !inbox.additions.isEmpty();
-    }
-
-    public boolean isOverloaded() {
-        return inbox.queries.size() >= MAX_QUERY_COUNT;
+    void addQuery(ConflictQuery query) {
+        if (waitingQueries.size() >= MAX_QUERY_COUNT) {
+            query.onFailure().accept(Failures.createOverloaded("too many requests wait for the document's conflicts"));
+        } else {
+            waitingQueries.add(query);
+            scheduleRound();
+        }
     }
 
     @Override
     public void onCommitted() {
-        checks.startNextCheck(!inbox.queries.isEmpty() || !runningQueries.isEmpty());
-        if (!isBusy && !isStopped && isRoundDue()) {
-            startRound();
-        }
+        lastCommitNanos = loop.getNanoTime();
+        scheduleRound();
     }
 
     @Override
     public void onClosed(Failure failure) {
         if (!isStopped) {
             stop();
-            Stream.concat(runningQueries.stream(), inbox.queries.stream())
-                    .forEach(query -> query.onFailure().accept(failure));
+            failQueries(failure);
         }
     }
 
-    private void addCheckResult(long seq, List<StoredMark> allMarks) {
-        // Without its details, the mark of a shared deletion would open at a paste anywhere.
-        boolean storesDetails = clusterLevel.isEnabled(Feature.MARK_DETAILS);
-        List<StoredMark> marks = allMarks.stream()
-                .filter(mark -> storesDetails
-                        || !SharedDeletion.awaitsUndo(mark.getDetails().cut()))
-                .toList();
-        inbox.additions.addAll(marks);
-        inbox.checkedMarks.addAll(marks);
-        inbox.checkedSeqs.add(seq);
-        onCommitted();
+    /** Starts a round if one is due, and otherwise sets the timer for the next one or for the end of this worker. */
+    private void scheduleRound() {
+        if (isRunning || isStopped) {
+            return;
+        }
+        long nowNanos = loop.getNanoTime();
+        long delayNanos = findRoundDelay(nowNanos);
+        if (delayNanos <= 0) {
+            startRound();
+            return;
+        }
+        if (delayNanos == Long.MAX_VALUE) {
+            long timeoutNanos = workers.isOverBudget() ? 2 * ROUND_INTERVAL_NANOS : IDLE_TIMEOUT_NANOS;
+            delayNanos = Math.max(lastCommitNanos, lastRoundNanos) + timeoutNanos - nowNanos;
+        }
+        if (delayNanos <= 0) {
+            stop();
+        } else if (timer == null || nowNanos + delayNanos < timerNanos) {
+            cancelTimer();
+            timerNanos = nowNanos + delayNanos;
+            timer = loop.schedule(delayNanos, () -> {
+                timer = null;
+                scheduleRound();
+            });
+        }
     }
 
-    private boolean isRoundDue() {
-        return !inbox.queries.isEmpty()
-                || !inbox.checkedSeqs.isEmpty()
-                || (!table.isEmpty() && table.getSeq() < document.getCommittedSeq());
+    /** Returns {@code Long.MAX_VALUE} if no round is needed. */
+    private long findRoundDelay(long nowNanos) {
+        Result result = lastResult;
+        if (!waitingQueries.isEmpty()) {
+            return Math.max(lastRoundNanos + QUERY_INTERVAL_NANOS, retryNanos) - nowNanos;
+        } else if (result == null) {
+            boolean isNeeded = document.hasPendingCheck() || lastCommitNanos > lastRoundNanos;
+            return isNeeded ? retryNanos - nowNanos : Long.MAX_VALUE;
+        }
+        long entryCount = document.getCommittedSeq() - result.seq();
+        // Only an entry that needs a check can bring back a disputed character.
+        if (document.getCommittedHead().conflicts().reportedSeq() > result.seq()
+                || announcer.hasChanges()
+                || (entryCount > 0 && !result.conflicts().isEmpty())) {
+            return lastRoundNanos + ROUND_INTERVAL_NANOS - nowNanos;
+        }
+        return result.isStored() ? Long.MAX_VALUE : lastStoreNanos + STORE_INTERVAL_NANOS - nowNanos;
     }
 
     private void startRound() {
-        Inbox round = inbox;
-        inbox = new Inbox();
-        runningQueries = round.queries;
-        // Below that level, a successor derives the same state from the entries. A gateway may learn of the level
-        // first.
-        round.storesMarks = !round.additions.isEmpty() || clusterLevel.isEnabled(Feature.CONFLICT_CHECKS);
-        round.hasPendingCheck = document.hasPendingCheck();
-        isBusy = true;
-        if (roundCount++ == 0) {
-            // A failed worker's last marks may be uncommitted.
-            document.awaitCommit(() -> runRound(round), this::handleFailure);
+        isRunning = true;
+        runningQueries = waitingQueries;
+        waitingQueries = new ArrayList<>();
+        if (checker == null || document.areEditsHeld()) {
+            // The last records of an earlier checker may be uncommitted, and a held round must reach the last entry.
+            document.awaitCommit(this::runRound, this::handleFailure);
         } else {
-            runRound(round);
+            runRound();
         }
     }
 
-    private void runRound(Inbox round) {
-        long seq = document.getCommittedSeq();
-        document.getTasks()
-                .readCommitted(
-                        TaskClass.CONTENT,
-                        reader -> table.findCostlyUser(reader, seq, round.additions)
-                                .<Runnable>map(user -> () -> runRoundAsUser(user, seq, round))
-                                .orElseGet(() -> updateTable(reader, seq, round)),
-                        Runnable::run,
-                        this::handleFailure);
+    private void runRound() {
+        boolean storesState = runningQueries.stream().anyMatch(ConflictQuery::needsCommit)
+                || loop.getNanoTime() - lastStoreNanos >= STORE_INTERVAL_NANOS;
+        var round = new Round(
+                document.getCommittedSeq(),
+                document.getCommittedHead().conflicts(),
+                workers.activeDocuments.listRecentVersions(document),
+                runningQueries.stream()
+                        .map(ConflictQuery::edit)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                storesState,
+                workers.clusterLevel.getLevel());
+        if (checker != null && canSkipEntries(round)) {
+            checker = null;
+        }
+        ConflictChecker loaded = checker;
+        if (loaded != null) {
+            checkNextBatch(loaded, round);
+            return;
+        }
+        runTask(Job.NO_USER, TaskClass.CONTENT, reader -> {
+            var newChecker = new ConflictChecker(document.getDocumentId(), reader, round);
+            return () -> {
+                checker = newChecker;
+                if (newChecker.hasUnaddedMarks()) {
+                    announcer.announceLoss();
+                }
+                checkNextBatch(newChecker, round);
+            };
+        });
     }
 
-    /** The marks follow large or many edits within their user's share of the threads. */
-    private void runRoundAsUser(String user, long seq, Inbox round) {
+    /** Without an open conflict, a new checker that starts at the first entry which needs a check costs less than a long replay. */
+    private boolean canSkipEntries(Round round) {
+        Result result = lastResult;
+        return result != null
+                && result.isStored()
+                && result.conflicts().isEmpty()
+                && round.seq() - result.seq() > ConflictStorage.MAX_UNSTORED_ENTRY_COUNT;
+    }
+
+    private void checkNextBatch(ConflictChecker loaded, Round round) {
+        runTask(Job.NO_USER, TaskClass.LOOKUP, reader -> {
+            EditBatch batch = loaded.readBatch(reader, round);
+            Function<DocumentReader, Runnable> check = laterReader -> {
+                Result result = loaded.checkBatch(laterReader, round, batch);
+                return () -> {
+                    workers.metrics.recordChecks(batch.edits.size());
+                    if (result == null) {
+                        checkNextBatch(loaded, round);
+                    } else {
+                        logResult(round, result);
+                    }
+                };
+            };
+            return batch.findCostlyUser()
+                    .<Runnable>map(user -> () -> runTask(user, TaskClass.HISTORY, check))
+                    .orElseGet(() -> check.apply(reader));
+        });
+    }
+
+    /** Runs {@code task} within the share of {@code user}, and then its result on the event loop. */
+    private void runTask(String user, TaskClass taskClass, Function<DocumentReader, Runnable> task) {
         if (isStopped) {
             return;
         }
-        document.getTasks()
-                .readCommitted(
-                        Job.createUnmetered(user),
-                        TaskClass.CONTENT,
-                        reader -> updateTable(reader, seq, round),
-                        Runnable::run,
-                        failure -> {
-                            if (failure.code() == ErrorCode.RATE_LIMITED) {
-                                loop.schedule(ROUND_INTERVAL_NANOS, () -> runRoundAsUser(user, seq, round));
-                            } else {
-                                handleFailure(failure);
-                            }
-                        });
-    }
-
-    /** Returns the rest of the round, for the event loop. Blocks. */
-    private Runnable updateTable(DocumentReader reader, long seq, Inbox round) {
-        List<StoredMark> additions = new ArrayList<>(round.additions);
-        additions.removeAll(dismissals.listDismissedMarks(reader, round.checkedMarks));
-        if (round.hasPendingCheck) {
-            dismissals.addDismissals(reader, round.dismissedIds, seq);
+        if (taskClass != TaskClass.LOOKUP) {
+            // No edit waits for a slow task.
+            document.releaseEdits();
         }
-        Map<Long, StoredChoices> choicesById = Choices.describeDismissals(reader, round.dismissedIds, seq);
-        MarkTable.Update update =
-                table.updateMarks(reader, seq, additions, round.dismissedIds, round.revertedIds, round.storesMarks);
-        return () -> logUpdate(update, choicesById, round);
-    }
-
-    private void logUpdate(MarkTable.Update update, Map<Long, StoredChoices> choicesById, Inbox round) {
-        String documentId = document.getDocumentId();
-        List<LogRecord> records = new ArrayList<>();
-        boolean storesDetails = clusterLevel.isEnabled(Feature.MARK_DETAILS);
-        if (round.storesMarks) {
-            for (StoredMark mark : update.storedMarks()) {
-                records.add(new LogRecord.ConflictReport(documentId, storesDetails ? mark : mark.withoutDetails()));
+        document.getTasks().readCommitted(Job.createUnmetered(user), taskClass, task, Runnable::run, failure -> {
+            if (failure.code() == ErrorCode.RATE_LIMITED) {
+                // The task has not started.
+                loop.schedule(ROUND_INTERVAL_NANOS, () -> runTask(user, taskClass, task));
+            } else {
+                handleFailure(failure);
             }
-        }
-        for (long id : update.deletedIds()) {
-            records.add(new LogRecord.ConflictResolution(documentId, id, storesDetails ? choicesById.get(id) : null));
-        }
-        // These come last, so that a failover repeats a check unless all of its marks are logged.
-        round.checkedSeqs.forEach(seq -> records.add(new LogRecord.CheckCompletion(documentId, seq)));
-        for (LogRecord record : records) {
+        });
+    }
+
+    private void logResult(Round round, Result result) {
+        for (LogRecord record : result.records()) {
             if (isStopped || !document.canAppend()) {
                 handleFailure(Failures.createBacklogFull());
                 return;
             }
             document.appendRecord(record);
         }
-        document.awaitCommit(() -> finishRound(update), this::handleFailure);
+        if (round.storesState()) {
+            lastStoreNanos = loop.getNanoTime();
+        }
+        if (result.records().isEmpty()) {
+            finishRound(result);
+        } else {
+            document.awaitCommit(() -> finishRound(result), this::handleFailure);
+        }
     }
 
-    private void finishRound(MarkTable.Update update) {
+    private void finishRound(Result result) {
         if (isStopped) {
             return;
         }
-        if (!update.opened().isEmpty() || !update.closed().isEmpty()) {
-            document.announceConflicts(
-                    Stream.concat(update.opened().stream(), update.closed().stream())
-                            .flatMap(conflict -> conflict.users().stream())
-                            .distinct()
-                            .toList(),
-                    MarkChanges.fromConflicts(table.getSeq(), update.opened(), update.closed()));
+        setResult(result);
+        announcer.addChanges(result.changedIds());
+        if (result.repair() != null && !document.isFreezeAppended()) {
+            // The copies are marked until the repair is checked, and nobody needs to see that.
+            runningQueries =
+                    runningQueries.stream().map(ConflictQuery::withoutEdit).toList();
+            document.releaseEdits();
+            new RepairSubmitter(workers.activeDocuments, document, this::continueRound)
+                    .submitRepair(result.repairUser(), result.seq(), result.repair());
+            return;
         }
-        List<Query> queries = runningQueries;
-        runningQueries = List.of();
-        for (Query query : queries) {
-            if (!query.tryAnswer().test(table)) {
-                inbox.queries.add(query);
-            }
-        }
-        long finishedCount = roundCount;
-        loop.schedule(ROUND_INTERVAL_NANOS, () -> {
-            isBusy = false;
-            onCommitted();
-            if (!isBusy) {
-                loop.schedule(MAX_IDLE_INTERVAL_COUNT * ROUND_INTERVAL_NANOS, () -> stopIfIdle(finishedCount));
-            }
-        });
-    }
-
-    private void stopIfIdle(long finishedCount) {
-        // A running check ends with a round, which schedules this again.
-        if (roundCount == finishedCount && !checks.isRunning() && !isStopped) {
-            stop();
+        lastRoundNanos = loop.getNanoTime();
+        announcer.announceChanges(result.seq(), result.conflicts(), lastRoundNanos);
+        boolean needsHold = answerQueries(result.seq(), result.conflicts());
+        document.releaseEdits();
+        isRunning = false;
+        if (needsHold) {
+            document.holdEdits();
+            startRound();
+        } else {
+            scheduleRound();
         }
     }
 
-    /** The table may be ahead of the log now. The next entry or request starts a new worker, which reads the log. */
-    private void handleFailure(Failure failure) {
+    private void continueRound() {
         if (!isStopped) {
-            onClosed(failure);
-            document.announceConflicts(List.of(), null);
+            document.awaitCommit(this::runRound, this::handleFailure);
+        }
+    }
+
+    /** Returns whether a query must be asked again. */
+    private boolean answerQueries(long seq, List<OpenConflict> conflicts) {
+        List<ConflictQuery> queries = runningQueries;
+        runningQueries = List.of();
+        boolean isFinal = seq == document.getAssignedSeq()
+                && waitingQueries.stream().noneMatch(query -> query.edit() instanceof MarkEdit.Addition);
+        int waitingCount = waitingQueries.size();
+        for (ConflictQuery query : queries) {
+            if (!query.handler().tryAnswer(seq, conflicts, isFinal)) {
+                waitingQueries.add(query.withoutEdit());
+            }
+        }
+        return waitingQueries.size() > waitingCount;
+    }
+
+    /** The checker may be ahead of the log now, so the next round reads the log again, and clients list the conflicts. */
+    private void handleFailure(Failure failure) {
+        if (isStopped) {
+            return;
+        }
+        checker = null;
+        setResult(null);
+        lastRoundNanos = loop.getNanoTime();
+        retryNanos = lastRoundNanos + RETRY_NANOS;
+        document.releaseEdits();
+        failQueries(failure);
+        announcer.announceLoss();
+        isRunning = false;
+        scheduleRound();
+    }
+
+    private void failQueries(Failure failure) {
+        List<ConflictQuery> queries = new ArrayList<>(runningQueries);
+        queries.addAll(waitingQueries);
+        runningQueries = List.of();
+        waitingQueries = new ArrayList<>();
+        queries.forEach(query -> query.onFailure().accept(failure));
+    }
+
+    private void setResult(@Nullable Result result) {
+        workers.addHeapBytes(
+                (result == null ? 0 : result.heapBytes()) - (lastResult == null ? 0 : lastResult.heapBytes()));
+        lastResult = result;
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
         }
     }
 
     private void stop() {
         isStopped = true;
-        checks.stop();
-        onStopped.run();
+        cancelTimer();
+        setResult(null);
+        workers.removeWorker(document);
         document.removeListener(this);
     }
 }

@@ -2,6 +2,8 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.store.ConflictState;
@@ -12,20 +14,32 @@ import java.util.Map;
 
 /** Keeps a {@link ConflictWorker} for each document whose conflicts are in use. */
 public final class ConflictWorkers {
-    private final EventLoop loop;
-    private final ClusterLevel clusterLevel;
-    private final CheckPacer pacer;
-    private final SequencerMetrics metrics;
+    private static final int CACHE_SHARE_DIVISOR = 4;
+
+    final EventLoop loop;
+    final ClusterLevel clusterLevel;
+    final ActiveDocuments activeDocuments;
+    final SequencerMetrics metrics;
+
+    private final long maxHeapBytes;
     private final Map<DocumentLog, ConflictWorker> workers = new HashMap<>();
 
-    /** Has a document once for each stopped worker whose last marks may still commit. */
+    /** Has a document once for each stopped worker whose last records may still commit. */
     private final List<DocumentLog> stoppingDocuments = new ArrayList<>();
 
-    public ConflictWorkers(EventLoop loop, ClusterLevel clusterLevel, SequencerMetrics metrics) {
-        this.metrics = metrics;
+    private long heapBytes;
+
+    public ConflictWorkers(
+            EventLoop loop,
+            ClusterLevel clusterLevel,
+            SequencerSettings settings,
+            ActiveDocuments activeDocuments,
+            SequencerMetrics metrics) {
         this.loop = loop;
-        this.pacer = new CheckPacer(loop);
         this.clusterLevel = clusterLevel;
+        this.activeDocuments = activeDocuments;
+        this.metrics = metrics;
+        this.maxHeapBytes = settings.cacheBytes() / CACHE_SHARE_DIVISOR;
     }
 
     /** Returns whether {@code document} has never had a conflict, and has neither a check nor a request that could add one. */
@@ -36,14 +50,11 @@ public final class ConflictWorkers {
                 && !stoppingDocuments.contains(document);
     }
 
-    /** The caller must give the worker a query at once. */
-    public ConflictWorker getWorker(DocumentLog document) {
-        return workers.computeIfAbsent(
-                document,
-                key -> new ConflictWorker(document, loop, clusterLevel, pacer, metrics, () -> removeWorker(document)));
+    public void addQuery(DocumentLog document, ConflictQuery query) {
+        getWorker(document).addQuery(query);
     }
 
-    /** Runs the pending checks of {@code document} and follows its marks, if it has any. */
+    /** Runs the pending checks of {@code document} and follows its conflicts, if it has any. */
     public void watchDocument(DocumentLog document) {
         ConflictState state = document.getCommittedHead().conflicts();
         if ((state.hasHadConflicts() || state.hasPendingCheck()) && !workers.containsKey(document)) {
@@ -51,9 +62,22 @@ public final class ConflictWorkers {
         }
     }
 
-    private void removeWorker(DocumentLog document) {
+    void addHeapBytes(long byteCount) {
+        heapBytes += byteCount;
+    }
+
+    /** Returns whether idle workers must stop at once. */
+    boolean isOverBudget() {
+        return heapBytes > maxHeapBytes;
+    }
+
+    void removeWorker(DocumentLog document) {
         workers.remove(document);
         stoppingDocuments.add(document);
         document.awaitCommit(() -> stoppingDocuments.remove(document), failure -> stoppingDocuments.remove(document));
+    }
+
+    private ConflictWorker getWorker(DocumentLog document) {
+        return workers.computeIfAbsent(document, key -> new ConflictWorker(this, document));
     }
 }

@@ -69,6 +69,11 @@ final class ActiveDocument implements DocumentLog.Listener {
     }
 
     @Override
+    public void onEditsReleased() {
+        sequencer.drainQueue();
+    }
+
+    @Override
     public void onClosed(Failure failure) {
         leaveCache();
         sequencer.failQueuedSubmissions(failure);

@@ -10,6 +10,7 @@ import dev.lattice.store.DocumentVersion;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,12 @@ public final class ActiveDocuments {
     public @Nullable Document copyContent(DocumentLog log) {
         ActiveDocument document = documents.get(log);
         return document == null ? null : document.sequencer.copyContent();
+    }
+
+    /** Returns a few versions of about the last 15 s in ascending order, or none. They may be uncommitted. */
+    public List<DocumentVersion> listRecentVersions(DocumentLog log) {
+        ActiveDocument document = documents.get(log);
+        return document == null ? List.of() : document.sequencer.listRecentVersions();
     }
 
     /** Visits each document that was edited since the last call. */

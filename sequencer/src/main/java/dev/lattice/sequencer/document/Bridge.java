@@ -52,12 +52,6 @@ record Bridge(long baseSeq, List<PendingEdit> edits) {
         return new Bridge(nextBaseSeq, nextEdits);
     }
 
-    /** Returns whether {@code transformed}, the last edit at the head, lacks a deletion that another client made too. */
-    boolean hasLostDeletion(Delta transformed) {
-        return transformed.getLengthChange()
-                > edits.get(edits.size() - 1).delta().getLengthChange();
-    }
-
     Original toOriginal(long lastClientSeq) {
         return new Original(
                 baseSeq,

@@ -21,12 +21,6 @@ final class ClientState {
     /** The {@link DocumentLog#getRecordPosition} from which the stored row equals {@link #record}. */
     long recordPosition;
 
-    /** The client's edits get provisional originals until it has seen this entry. */
-    long overlapSeq;
-
-    /** The earliest readable version that {@link EditProvenance} has logged for this client. */
-    long loggedReadableSeq = Long.MAX_VALUE;
-
     long lastUsedAtNanos;
     boolean isRebasing;
 

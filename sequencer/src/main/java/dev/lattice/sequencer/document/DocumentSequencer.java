@@ -2,11 +2,9 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
-import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
-import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.ClusterLevel;
@@ -22,7 +20,9 @@ import dev.lattice.store.ClientRecord;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.DocumentVersion;
 import dev.lattice.store.LogRecord;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -41,6 +41,7 @@ final class DocumentSequencer {
     private static final long MAX_BACKGROUND_COST = 100_000_000;
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    private static final int MAX_RECENT_VERSION_COUNT = 4;
     private static final int REFUSAL_COST = 16;
     private static final int MIN_LOGGED_REWRITTEN_BYTES = 4096;
 
@@ -54,8 +55,11 @@ final class DocumentSequencer {
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
     private final RecentEntries recentEntries;
-    private final ProvisionalOriginals provisionalOriginals;
-    private final EditProvenance provenance;
+    private final EditRecorder recorder;
+
+    /** They share all but the edited leaves with {@link #content}, and spare a conflict check the read of a snapshot. */
+    private final ArrayDeque<DocumentVersion> recentVersions = new ArrayDeque<>(MAX_RECENT_VERSION_COUNT);
+
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
@@ -81,9 +85,8 @@ final class DocumentSequencer {
         this.rebaser = new LateEditRebaser(log, loop, queue, settings);
         this.loopShares = loopShares;
         this.onGrowth = onGrowth;
-        this.provenance = new EditProvenance(log, clusterLevel);
+        this.recorder = new EditRecorder(log, clusterLevel);
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
-        this.provisionalOriginals = new ProvisionalOriginals(recentEntries, clusterLevel);
     }
 
     /**
@@ -107,6 +110,7 @@ final class DocumentSequencer {
         };
         Consumer<Loaded> onLoaded = loaded -> {
             content = new BufferedDocument(loaded.content());
+            addRecentVersion(content);
             loaded.clients().forEach((key, record) -> updateClient(clients.addClient(key), record));
             resumeQueue();
             onGrowth.run();
@@ -157,7 +161,19 @@ final class DocumentSequencer {
         if (!paused) {
             recentEntries.dropEntriesThrough(seq);
             clients.removeUnusedState(log, recentEntries, cutoffNanos);
+            addRecentVersion(Objects.requireNonNull(content));
         }
+    }
+
+    List<DocumentVersion> listRecentVersions() {
+        return List.copyOf(recentVersions);
+    }
+
+    private void addRecentVersion(BufferedDocument current) {
+        if (recentVersions.size() == MAX_RECENT_VERSION_COUNT) {
+            recentVersions.remove();
+        }
+        recentVersions.add(new DocumentVersion(recentEntries.getHeadSeq(), current.createSnapshot()));
     }
 
     private void resumeQueue() {
@@ -166,12 +182,12 @@ final class DocumentSequencer {
         drainQueue();
     }
 
-    private void drainQueue() {
+    void drainQueue() {
         if (draining) {
             return;
         }
         draining = true;
-        while (!paused) {
+        while (!paused && !log.areEditsHeld()) {
             if (costSinceYield > settings.maxInlineCost()) {
                 paused = true;
                 loop.schedule(EventLoop.YIELD_NANOS, this::resumeQueue);
@@ -316,21 +332,7 @@ final class DocumentSequencer {
             log.appendAuthorName(
                     submission.client().user(), submission.listener().getAuthorName());
             appendFormatCost(accepted);
-            provenance.appendRecords(submission, client, accepted.delta());
-            Originals originals =
-                    provisionalOriginals.selectOriginals(submission, client, accepted, loop.getNanoTime());
-            log.appendEdit(
-                    new LogRecord.Edit(
-                            log.getDocumentId(),
-                            seq,
-                            accepted.entry(),
-                            accepted.delta().getSchemaVersion(),
-                            provenance.addFormatOriginal(originals, submission, accepted.bridge(), accepted.delta())),
-                    submission.rebaseCount() == 0 ? submission.baseSeq() : 0);
-            boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
-            if (!isOnlyAuthor && Announcement.isPrefixOf(submission.originals())) {
-                log.recordAnnouncement();
-            }
+            log.appendRecord(recorder.createRecord(submission, accepted));
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;
@@ -342,12 +344,7 @@ final class DocumentSequencer {
             onGrowth.run();
             queue.releaseSubmission(submission).onAppended(seq);
         } else if (result instanceof EditPreparation.Invalid invalid) {
-            if (invalid.rejection().code() == ErrorCode.SEQ_MISMATCH
-                    && !submission.listener().rejectsRepeatedText()) {
-                refuseEdit(submission, Submission.Refusal.REPEATED_TEXT);
-            } else {
-                closeClient(submission, client, invalid.rejection());
-            }
+            closeClient(submission, client, invalid.rejection());
         } else {
             handleLateEdit(submission, client);
         }
@@ -372,7 +369,7 @@ final class DocumentSequencer {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
         } else {
             client.isRebasing = true;
-            rebaser.rebaseEdit(submission, client, provisionalOriginals.isEnabled(), rebased -> {
+            rebaser.rebaseEdit(submission, client, clusterLevel.getLevel(), rebased -> {
                 client.isRebasing = false;
                 if (rebased != null) {
                     client.waitingSubmissions.add(0, rebased);

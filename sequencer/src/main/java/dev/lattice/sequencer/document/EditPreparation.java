@@ -4,9 +4,13 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.PendingEdit;
 import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.codec.OutlineCodec;
 import dev.lattice.store.BufferedDocument;
 import dev.lattice.store.ClientKey;
 import dev.lattice.store.ClientRecord;
@@ -41,7 +45,16 @@ record EditPreparation(
 
     sealed interface Result {}
 
-    record Accepted(Delta delta, byte[] entry, BufferedDocument content, Bridge bridge, long cost) implements Result {}
+    /** {@code isTrimmed} tells whether the entry may lack a deletion or a format that its author made. */
+    record Accepted(
+            Delta delta,
+            byte[] entry,
+            Declaration declaration,
+            boolean isTrimmed,
+            BufferedDocument content,
+            Bridge bridge,
+            long cost)
+            implements Result {}
 
     record Invalid(ClientRecord.Rejection rejection) implements Result {}
 
@@ -59,13 +72,13 @@ record EditPreparation(
      * @param onApply gets that cost first, because an edit can be found invalid after all of the work
      */
     Result prepareEdit(long maxCost, long maxApplyCost, LongConsumer onApply) {
-        if (submission.delta().length > Math.min(maxCost, maxApplyCost)) {
+        if (submission.delta().length + submission.declaration().length > Math.min(maxCost, maxApplyCost)) {
             return new TooCostly();
         }
         try {
             Delta edit = Edits.decodeEdit(submission.delta());
             long sizeCost = estimateSizeCost(edit);
-            long transformCost = estimateTransformCost(edit) * (submission.leadingDelta() == null ? 1 : 2);
+            long transformCost = estimateTransformCost(edit);
             if (sizeCost + transformCost > maxCost) {
                 return new TooCostly();
             }
@@ -78,36 +91,55 @@ record EditPreparation(
             return transformAndApply(edit, applyCost + transformCost);
         } catch (InvalidDeltaException exception) {
             return new Invalid(Edits.createRejection(exception));
+        } catch (MalformedDataException exception) {
+            return new Invalid(new ClientRecord.Rejection(
+                    ErrorCode.MALFORMED_REQUEST, "The edit's declaration is not valid: " + exception.getMessage()));
         }
     }
 
     private Result transformAndApply(Delta edit, long cost) {
+        Declaration declaration = submission.decodeDeclaration();
+        if (declaration.screenSeq() > submission.baseSeq()) {
+            throw new MalformedDataException(
+                    "screenSeq=%d exceeds baseSeq=%d".formatted(declaration.screenSeq(), submission.baseSeq()));
+        }
+        boolean isTrimmedByClient = mayDifferFromOutline(edit, declaration.outline());
         var pendingEdit = new PendingEdit(recentEntries.getHeadSeq() + 1, edit, submission.continuation());
         Bridge newBridge = bridge == null
                 ? new Bridge(submission.baseSeq(), List.of(pendingEdit))
                 : bridge.addEdit(submission.baseSeq(), pendingEdit, recentEntries);
         Delta delta = newBridge.transformToHead(recentEntries);
-        if (repeatsText(delta)) {
-            return new Invalid(new ClientRecord.Rejection(
-                    ErrorCode.SEQ_MISMATCH,
-                    "Another edit has saved the same text at the same index since baseSeq; review the document again"));
-        }
         content.apply(delta);
         ClientKey client = submission.client();
         var entry = new Entry(
                 client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
-        return new Accepted(delta, entry.toBytes(), content, newBridge, cost);
+        Declaration logged = declaration.toLogged(
+                edit, delta, submission.continuation(), submission.originals().firstReadableSeq());
+        return new Accepted(
+                delta,
+                entry.toBytes(),
+                logged,
+                isTrimmedByClient || !changesEqualLength(edit, delta),
+                content,
+                newBridge,
+                cost);
     }
 
-    private boolean repeatsText(Delta transformed) {
-        byte[] leadingDelta = submission.leadingDelta();
-        long headSeq = recentEntries.getHeadSeq();
-        if (leadingDelta == null || (submission.rebaseCount() == 0 && submission.baseSeq() == headSeq)) {
-            return false;
+    private static boolean mayDifferFromOutline(Delta edit, byte @Nullable [] outline) {
+        if (outline == null || outline.length > Limits.MAX_SMALL_EDIT_BYTES) {
+            return outline != null;
         }
-        var leadingEdit = new PendingEdit(headSeq + 1, DeltaCodec.decode(leadingDelta), true);
-        Delta leading = new Bridge(submission.baseSeq(), List.of(leadingEdit)).transformToHead(recentEntries);
-        return RepeatedText.hasRepeatedInsert(transformed, leading, content);
+        try {
+            return !changesEqualLength(edit, OutlineCodec.decode(outline, edit.getInsertedLength()));
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            // The edit is saved, and its check marks it.
+            return true;
+        }
+    }
+
+    private static boolean changesEqualLength(Delta first, Delta second) {
+        return first.getLengthChange() == second.getLengthChange()
+                && first.getFormattedLength() == second.getFormattedLength();
     }
 
     private long estimateTransformCost(Delta edit) {
@@ -133,6 +165,7 @@ record EditPreparation(
 
     private long estimateSizeCost(Delta edit) {
         return submission.delta().length
+                + submission.declaration().length
                 + (long) edit.getComponentCount() * ROPE_COST_PER_COMPONENT
                 + Math.min(edit.getFormattedLength(), content.getLength()) / FORMATTED_LENGTH_PER_COST;
     }

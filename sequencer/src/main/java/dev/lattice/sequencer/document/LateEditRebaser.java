@@ -62,7 +62,7 @@ final class LateEditRebaser {
 
     /** Passes {@code onDone} the admitted replacement of {@code submission}, or null once its listener has been told why not. */
     void rebaseEdit(
-            Submission submission, ClientState client, boolean addsOriginal, Consumer<@Nullable Submission> onDone) {
+            Submission submission, ClientState client, int featureLevel, Consumer<@Nullable Submission> onDone) {
         long lastSeq = log.getCommittedSeq();
         long entryCount = lastSeq - submission.baseSeq();
         boolean isLookup = submission.pipelined() && submission.isSmall() && entryCount <= MAX_LOOKUP_ENTRY_COUNT;
@@ -72,7 +72,7 @@ final class LateEditRebaser {
                 .readCommitted(
                         job,
                         isLookup ? TaskClass.LOOKUP : TaskClass.HISTORY,
-                        reader -> transformEdit(reader, submission, lastSeq, maxCost, addsOriginal),
+                        reader -> transformEdit(reader, submission, lastSeq, maxCost, featureLevel),
                         result -> {
                             Submission.Listener listener = finishJob(submission);
                             Submission rebased = result.rebased();
@@ -101,17 +101,13 @@ final class LateEditRebaser {
     }
 
     private static Result transformEdit(
-            DocumentReader reader, Submission submission, long lastSeq, long maxCost, boolean addsOriginal) {
+            DocumentReader reader, Submission submission, long lastSeq, long maxCost, int featureLevel) {
         if (submission.isRestore() && containsRestore(reader, submission.baseSeq(), lastSeq)) {
             return new Result(null, Submission.Refusal.CONCURRENT_RESTORE);
         }
-        byte[] leadingDelta = submission.leadingDelta() == null
-                ? null
-                : Edits.rebaseEdit(reader, submission.leadingDelta(), true, submission.baseSeq(), lastSeq, maxCost)
-                        .orElse(null);
         return Edits.rebaseEdit(
                         reader, submission.delta(), submission.continuation(), submission.baseSeq(), lastSeq, maxCost)
-                .map(delta -> new Result(submission.withBase(lastSeq, delta, leadingDelta, addsOriginal), null))
+                .map(delta -> new Result(submission.withBase(lastSeq, delta, featureLevel), null))
                 .orElse(new Result(null, Submission.Refusal.BASE_TOO_OLD));
     }
 

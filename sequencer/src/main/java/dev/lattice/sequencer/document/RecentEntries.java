@@ -42,11 +42,6 @@ final class RecentEntries {
         return seq >= startSeq;
     }
 
-    /** See {@link TransformBuffer#hasNearEntry}. */
-    boolean hasNearEntry(Bridge bridge, int distance) {
-        return entries.hasNearEntry(bridge.edits(), bridge.baseSeq(), distance);
-    }
-
     /** See {@link TransformBuffer#transformEdits}. */
     List<PendingEdit> transformEdits(List<PendingEdit> edits, long baseSeq, long lastSeq) {
         return baseSeq == lastSeq ? edits : entries.transformEdits(edits, baseSeq, lastSeq);

@@ -1,11 +1,14 @@
 package dev.lattice.sequencer.document;
 
-import dev.lattice.protocol.Announcement;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.store.ClientKey;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * An edit that a client sent.
  *
  * @param delta encoded and not yet validated
- * @param leadingDelta null, unless {@link RepeatedText} is refused: then {@code delta}, but rebased as a continuation
+ * @param declaration encoded and not yet validated, or empty
  * @param continuation whether its inserts precede logged inserts at the same index
  * @param pipelined whether the delta may follow edits of its client that are logged after {@code baseSeq}
  */
@@ -26,10 +29,10 @@ public record Submission(
         long clientSeq,
         long baseSeq,
         byte[] delta,
-        byte @Nullable [] leadingDelta,
         boolean continuation,
         boolean pipelined,
         Originals originals,
+        byte[] declaration,
         int rebaseCount,
         Listener listener) {
     /** An edit as its client sent it. */
@@ -41,46 +44,71 @@ public record Submission(
             boolean continuation,
             boolean pipelined,
             Originals originals,
+            byte[] declaration,
             Listener listener) {
-        this(client, clientSeq, baseSeq, delta, null, continuation, pipelined, originals, 0, listener);
+        this(
+                client,
+                clientSeq,
+                baseSeq,
+                delta,
+                continuation,
+                pipelined,
+                originals.removeAnnouncement(),
+                declaration,
+                0,
+                listener);
     }
 
-    /** Returns this new request, to be rejected if it would save {@link RepeatedText}. */
-    public Submission withRepetitionCheck() {
-        return new Submission(
-                client, clientSeq, baseSeq, delta, delta, continuation, pipelined, originals, 0, listener);
-    }
-
-    /** Returns this edit after a rebase to {@code newBaseSeq}. A stream's edit is late then, so it may get a provisional original. */
-    Submission withBase(long newBaseSeq, byte[] newDelta, byte @Nullable [] newLeadingDelta, boolean addsOriginal) {
+    /** Returns this edit after a rebase to {@code newBaseSeq}, with its earlier form in the declaration or in an original. */
+    Submission withBase(long newBaseSeq, byte[] newDelta, int featureLevel) {
+        Originals newOriginals = originals;
+        byte[] newDeclaration = declaration;
         // An invalid edit comes back as the same array.
-        Originals newOriginals = addsOriginal && pipelined && rebaseCount == 0 && newDelta != delta
-                ? originals.withProvisional(new Original(
-                        baseSeq, clientSeq, List.of(Original.Edit.fromDelta(continuation, DeltaCodec.decode(delta)))))
-                : originals;
+        if (newDelta != delta && isDeclaredAt(featureLevel)) {
+            newDeclaration = rebaseDeclaration(newDelta);
+        } else if (newDelta != delta
+                && pipelined
+                && rebaseCount == 0
+                && Feature.PROVISIONAL_ORIGINALS.isEnabledAt(featureLevel)) {
+            newOriginals = originals.withProvisional(new Original(
+                    baseSeq, clientSeq, List.of(Original.Edit.fromDelta(continuation, DeltaCodec.decode(delta)))));
+        }
         return new Submission(
                 client,
                 clientSeq,
                 newBaseSeq,
                 newDelta,
-                newLeadingDelta,
                 continuation,
                 pipelined,
                 newOriginals,
+                newDeclaration,
                 rebaseCount + 1,
                 listener);
     }
 
-    /** Returns what to log with this edit as entry {@code seq}. A request that no entry has overtaken needs no check. */
-    Originals selectOriginals(long seq) {
-        return !pipelined && rebaseCount == 0 && baseSeq == seq - 1
-                ? Originals.NONE
-                : Announcement.removeFrom(originals);
+    private byte[] rebaseDeclaration(byte[] newDelta) {
+        try {
+            return decodeDeclaration()
+                    .toLogged(DeltaCodec.decode(delta), DeltaCodec.decode(newDelta), continuation, 0)
+                    .encode();
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            // The sequencer rejects this edit.
+            return declaration;
+        }
+    }
+
+    /** Returns whether to log a declaration. A gateway that forwards one may have learned of the level first. */
+    boolean isDeclaredAt(int featureLevel) {
+        return declaration.length > 0 || Feature.DECLARATIONS.isEnabledAt(featureLevel);
+    }
+
+    /** Returns the client's declaration or a derived one. Throws {@link MalformedDataException}. */
+    Declaration decodeDeclaration() {
+        return declaration.length == 0 ? Declaration.derive(baseSeq, baseSeq) : Declaration.decode(declaration);
     }
 
     long getByteCount() {
-        long leadingBytes = leadingDelta == null || leadingDelta == delta ? 0 : leadingDelta.length;
-        return leadingBytes + delta.length + originals.encoded().length;
+        return (long) delta.length + originals.encoded().length + declaration.length;
     }
 
     boolean isSmall() {
@@ -101,9 +129,7 @@ public record Submission(
         /** {@code baseSeq} is too far behind to transform the edit without delaying others. */
         BASE_TOO_OLD,
         /** The edit restores a version, and another restore follows {@code baseSeq}. Both would insert the same text. */
-        CONCURRENT_RESTORE,
-        /** The edit would save {@link RepeatedText}, and its listener has yet to decide whether that rejects it. */
-        REPEATED_TEXT
+        CONCURRENT_RESTORE
     }
 
     /**
@@ -119,11 +145,6 @@ public record Submission(
         /** Returns the display name to log with the edit, or an empty string. */
         default String getAuthorName() {
             return "";
-        }
-
-        /** Returns whether {@link RepeatedText} rejects the edit, which closes its client ID. */
-        default boolean rejectsRepeatedText() {
-            return false;
         }
 
         /** Not an outcome: the edit is being transformed through stored history. Run {@code onDisconnect} if its sender leaves. */

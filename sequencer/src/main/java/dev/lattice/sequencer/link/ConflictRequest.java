@@ -1,29 +1,20 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.conflict.OpenConflict;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
-import dev.lattice.sequencer.conflict.ConflictWorker;
-import dev.lattice.sequencer.conflict.MarkTable;
+import dev.lattice.sequencer.conflict.ConflictQuery;
+import dev.lattice.sequencer.conflict.MarkEdit;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
-import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.store.StoredMark;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Marks, dismisses or lists conflicts, or requires that there are none. Each request is safe to repeat. */
 record ConflictRequest(ServiceContext context, DocumentLog document, Responder respond) {
-    /** How long a request waits for pending checks. */
-    static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
-
-    static DocumentResponse.Failure createCheckTimeout() {
-        return Failures.createOverloaded("edits are still being checked for conflicts");
-    }
-
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
             ServiceContext context, String documentId, Responder respond, Consumer<ConflictRequest> action) {
@@ -35,88 +26,100 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
     }
 
     void storeMark(Conflict conflict) {
-        long headSeq = document.getCommittedSeq();
         if (!conflict.wordings().isEmpty()) {
             // From a gateway of release 0.2.0.
             respond.accept(Failures.createPermanent(ErrorCode.FORBIDDEN, "Clients may not store wordings"));
-        } else if (conflict.seq() > headSeq) {
-            respond.accept(Failures.createFutureSeq(conflict.seq(), headSeq));
-        } else if (conflict.seq() == headSeq) {
-            addMark(StoredMark.withoutText(conflict));
-        } else {
-            // As its user's task, this cannot delay the document's other marks.
-            document.getTasks()
-                    .readCommitted(
-                            respond.job(),
-                            TaskClass.HISTORY,
-                            reader -> MarkTable.advanceReport(
-                                    reader, conflict, respond.job().getUser(), headSeq),
-                            mark -> addMark(mark.orElse(null)),
-                            respond::accept);
-        }
-    }
-
-    void dismissConflict(long conflictId, boolean isReverted) {
-        commitChange(worker -> worker.dismissMark(conflictId, isReverted));
-    }
-
-    /** Waits for the checks of the edits that are saved now, and fails rather than omit their marks. */
-    void listConflicts(String user) {
-        if (context.conflictWorkers().isFreeOfConflicts(document)) {
-            respond.accept(new DocumentResponse.Conflicts(document.getCommittedSeq(), List.of()));
-            return;
-        }
-        long reportedSeq = document.getCommittedHead().conflicts().reportedSeq();
-        long deadlineNanos = context.loop().getNanoTime() + CHECK_TIMEOUT_NANOS;
-        queryMarks(worker -> {}, table -> {
-            boolean isChecked = document.getCommittedHead().conflicts().checkedSeq() >= reportedSeq;
-            if (!isChecked && context.loop().getNanoTime() < deadlineNanos) {
-                return false;
-            }
-            respond.accept(
-                    isChecked
-                            ? new DocumentResponse.Conflicts(table.getSeq(), table.listConflicts(user))
-                            : createCheckTimeout());
-            return true;
-        });
-    }
-
-    /** {@code mark} is null if its passage no longer exists. */
-    private void addMark(@Nullable StoredMark mark) {
-        if (document.isFreezeAppended()) {
+        } else if (conflict.seq() > document.getCommittedSeq()) {
+            respond.accept(Failures.createFutureSeq(conflict.seq(), document.getCommittedSeq()));
+        } else if (document.isFreezeAppended()) {
             // The SDK of release 0.2.0 would repeat its request forever after document_frozen.
             document.awaitCommit(
                     () -> respond.accept(
                             Failures.createPermanent(ErrorCode.FORBIDDEN, "A frozen document takes no marks")),
                     respond::accept);
-        } else if (mark == null) {
-            respond.accept(new DocumentResponse.Committed(0));
         } else {
-            commitChange(worker -> worker.addMark(mark));
+            commitEdit(new MarkEdit.Addition(respond.job().getUser(), conflict));
         }
     }
 
-    private void commitChange(Consumer<ConflictWorker> change) {
-        queryMarks(change, table -> {
-            respond.accept(new DocumentResponse.Committed(0));
-            return true;
-        });
-    }
-
-    private void queryMarks(Consumer<ConflictWorker> change, Predicate<MarkTable> tryAnswer) {
-        queryMarks(change, tryAnswer, respond::accept);
-    }
-
-    void queryMarks(
-            Consumer<ConflictWorker> change,
-            Predicate<MarkTable> tryAnswer,
-            Consumer<DocumentResponse.Failure> onFailure) {
-        ConflictWorker worker = context.conflictWorkers().getWorker(document);
-        if (worker.isOverloaded()) {
-            onFailure.accept(Failures.createOverloaded("too many requests wait for the document's conflicts"));
+    /** {@code marksSeq} is 0 if the request names no version. */
+    void dismissConflict(long conflictId, long marksSeq) {
+        if (marksSeq > document.getCommittedSeq()) {
+            respond.accept(Failures.createFutureSeq(marksSeq, document.getCommittedSeq()));
         } else {
-            change.accept(worker);
-            worker.queryMarks(tryAnswer, onFailure);
+            commitEdit(new MarkEdit.Dismissal(conflictId, marksSeq == 0 ? document.getCommittedSeq() : marksSeq));
         }
+    }
+
+    /** Answers once the edits that are saved now are checked. An empty {@code user} stands for the history permission. */
+    void listConflicts(String user) {
+        if (context.conflictWorkers().isFreeOfConflicts(document)) {
+            respond.accept(new DocumentResponse.Conflicts(document.getCommittedSeq(), List.of()));
+            return;
+        }
+        addQuery(new ConflictQuery(
+                null,
+                false,
+                (seq, conflicts, isFinal) -> {
+                    respond.accept(new DocumentResponse.Conflicts(
+                            seq,
+                            conflicts.stream()
+                                    .map(conflict -> conflict.toConflict(user, user.isEmpty()))
+                                    .toList()));
+                    return true;
+                },
+                respond::accept));
+    }
+
+    /**
+     * Runs {@code finishFreeze} at a moment when the last appended entry has no conflict that {@code request} does not accept, or when
+     * the document has passed the version of {@code request}.
+     */
+    void awaitFreeze(DocumentRequest.Freeze request, Runnable finishFreeze) {
+        if (context.conflictWorkers().isFreeOfConflicts(document)) {
+            finishFreeze.run();
+            return;
+        }
+        Set<Long> acceptedIds = Set.copyOf(request.acceptedConflictIds());
+        addQuery(new ConflictQuery(
+                null,
+                true,
+                (seq, conflicts, isFinal) -> {
+                    boolean isOutdated = request.seq() != 0 && request.seq() != document.getAssignedSeq();
+                    long openConflictCount = conflicts.stream()
+                            .map(OpenConflict::id)
+                            .filter(id -> !acceptedIds.contains(id))
+                            .count();
+                    if (respond.job().isCancelled()) {
+                        respond.accept(
+                                Failures.createOverloaded("the request was cancelled while it waited for checks"));
+                    } else if (openConflictCount > 0 && !isOutdated) {
+                        respond.accept(Failures.createPermanent(
+                                ErrorCode.OPEN_CONFLICTS,
+                                "The document has openConflictCount=%d; resolve them, or freeze with ignoreConflicts"
+                                        .formatted(openConflictCount)));
+                    } else if (isFinal || isOutdated) {
+                        finishFreeze.run();
+                    } else {
+                        return false;
+                    }
+                    return true;
+                },
+                respond::accept));
+    }
+
+    private void commitEdit(MarkEdit edit) {
+        addQuery(new ConflictQuery(
+                edit,
+                true,
+                (seq, conflicts, isFinal) -> {
+                    respond.accept(new DocumentResponse.Committed(0));
+                    return true;
+                },
+                respond::accept));
+    }
+
+    private void addQuery(ConflictQuery query) {
+        context.conflictWorkers().addQuery(document, query);
     }
 }

@@ -1,14 +1,15 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.conflict.Choices;
-import dev.lattice.sequencer.document.RepeatedText;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -16,6 +17,7 @@ import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.ClientKey;
 import dev.lattice.store.ClientRecord;
 import dev.lattice.store.DocumentReader;
+import java.util.List;
 
 /** An edit that is answered with its number. */
 final class EditRequest implements Submission.Listener {
@@ -31,7 +33,7 @@ final class EditRequest implements Submission.Listener {
     private final Originals originals;
     private final long baseSeq;
     private final byte[] delta;
-    private boolean isChoice;
+    private final long conflictId;
 
     private EditRequest(
             ServiceContext context, DocumentLog document, DocumentRequest.SubmitEdit request, Responder respond) {
@@ -44,6 +46,7 @@ final class EditRequest implements Submission.Listener {
         originals = request.originals();
         baseSeq = request.baseSeq();
         delta = request.delta();
+        conflictId = request.conflictId();
     }
 
     static void handleRequest(
@@ -113,7 +116,7 @@ final class EditRequest implements Submission.Listener {
                 onFailure(Failures.createPermanent(
                         ErrorCode.STALE_BASE_SEQ,
                         "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
-            case REPEATED_TEXT -> submitEditAgain();
+
             case CONCURRENT_RESTORE ->
                 refuseOnceConfirmed(
                         ErrorCode.SEQ_MISMATCH,
@@ -123,7 +126,7 @@ final class EditRequest implements Submission.Listener {
 
     @Override
     public void onRejected(ClientRecord finalRecord, ClientRecord.Rejection rejection, boolean isCause) {
-        // The caller of a restore chooses no clientId.
+        // Release 0.4.0 closed the client ID of a restore that repeated text, and its caller chooses no other.
         boolean isRepeatedRestore =
                 rejection.code() == ErrorCode.SEQ_MISMATCH && RestoreClientId.isRestore(client.clientId());
         onFailure(
@@ -145,35 +148,29 @@ final class EditRequest implements Submission.Listener {
         respond.accept(failure);
     }
 
-    @Override
-    public boolean rejectsRepeatedText() {
-        return isChoice || RestoreClientId.isRestore(client.clientId());
-    }
-
     private void submitEdit() {
-        // An SDK deletes the second copy of a chosen or restored text, but no sender of a request sees it.
-        submitEdit(RestoreClientId.isRestore(client.clientId())
-                || (document.getCommittedHead().conflicts().hasHadConflicts() && RepeatedText.mayBeChoice(delta)));
-    }
-
-    private void submitEdit(boolean checksRepetition) {
-        var submission = new Submission(client, clientSeq, baseSeq, delta, false, false, originals, this);
         context.activeDocuments()
-                .submitEdit(document, checksRepetition ? submission.withRepetitionCheck() : submission);
+                .submitEdit(
+                        document,
+                        new Submission(
+                                client, clientSeq, baseSeq, delta, false, false, originals, declareChoice(), this));
     }
 
-    /** Only the choice of a wording is rejected for repeated text. Any other edit merges. */
-    private void submitEditAgain() {
-        document.getTasks()
-                .readCommitted(
-                        respond.job(),
-                        TaskClass.HISTORY,
-                        reader -> Choices.isChoice(reader, client.user(), originals.firstReadableSeq(), baseSeq, delta),
-                        result -> {
-                            isChoice = result;
-                            submitEdit(isChoice);
-                        },
-                        this::onFailure);
+    /** Returns no bytes if this edit can be no choice of a wording. Without {@code conflictId}, the text that it removes names the conflict. */
+    private byte[] declareChoice() {
+        if (baseSeq < 1
+                || RestoreClientId.isRestore(client.clientId())
+                || !context.directory().isEnabled(Feature.DECLARATIONS)
+                || !document.getCommittedHead().conflicts().hasHadConflicts()) {
+            return Provenance.NONE.declaration();
+        }
+        var dismissal = new Declaration.Dismissal(conflictId, baseSeq, new Declaration.Range(0, 0));
+        Declaration declaration = conflictId == 0
+                ? Declaration.derive(baseSeq, baseSeq)
+                : Declaration.createPlain(baseSeq, baseSeq, null);
+        return declaration
+                .withReferences(Declaration.References.fromDismissals(List.of(dismissal)))
+                .encode();
     }
 
     /** A deposed owner's table may lack edits that its successor has logged, or hold some that were lost. */

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Gives all attempts of a write one outcome, however late they arrive. They run one at a time, and a permanent refusal is
- * committed before it is reported. Of the successes, only a version's name and a reverted conflict are logged with
- * their keys: repeating any other changes nothing.
+ * committed before it is reported. Of the successes, only a version's name is logged with
+ * its key: repeating any other changes nothing.
  */
 public final class KeyedRequests {
     private final ServedShards shards;
@@ -26,9 +26,8 @@ public final class KeyedRequests {
         this.shards = shards;
     }
 
-    /** Runs {@code handler}, unless another attempt with {@code key} has an outcome. {@code logsSuccess} logs that one too. */
-    void handleRequest(
-            String documentId, RequestKey key, boolean logsSuccess, Responder respond, Consumer<Responder> handler) {
+    /** Runs {@code handler}, unless another attempt with {@code key} has an outcome.  */
+    void handleRequest(String documentId, RequestKey key, Responder respond, Consumer<Responder> handler) {
         if (!runningKeys.add(key)) {
             // The gateway repeats the request.
             respond.accept(new Failure(ErrorCode.UNAVAILABLE, "Another attempt of this request is running", 0));
@@ -47,14 +46,11 @@ public final class KeyedRequests {
             }
         };
         shards.openDocument(
-                documentId,
-                document -> new Attempt(document, key, logsSuccess, finish).start(handler, onFailure),
-                onFailure);
+                documentId, document -> new Attempt(document, key, finish).start(handler, onFailure), onFailure);
     }
 
     /** As a listener, it keeps the document open while the handler runs. */
-    private record Attempt(DocumentLog document, RequestKey key, boolean logsSuccess, Responder respond)
-            implements DocumentLog.Listener {
+    private record Attempt(DocumentLog document, RequestKey key, Responder respond) implements DocumentLog.Listener {
         void start(Consumer<Responder> handler, Consumer<Failure> onFailure) {
             document.awaitCommit(
                     () -> document.getTasks()
@@ -82,7 +78,7 @@ public final class KeyedRequests {
 
         private void reportResponse(DocumentResponse response) {
             boolean isLogged =
-                    response instanceof Failure failure ? !failure.code().isRetryable() : logsSuccess;
+                    response instanceof Failure failure && !failure.code().isRetryable();
             if (!isLogged || document.isDeletionCommitted()) {
                 respond.accept(response);
             } else if (document.canAppend()) {

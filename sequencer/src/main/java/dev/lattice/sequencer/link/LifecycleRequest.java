@@ -70,7 +70,7 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
         } else if (request.refusesConflicts()) {
             // An edit may be appended while the checks run, so the version is compared again afterwards.
             var unchecked = new DocumentRequest.Freeze(request.user(), request.seq(), false, request.authorName());
-            new FreezeWait(context, document, respond, request, () -> freezeDocument(unchecked)).startWaiting();
+            new ConflictRequest(context, document, respond).awaitFreeze(request, () -> freezeDocument(unchecked));
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {

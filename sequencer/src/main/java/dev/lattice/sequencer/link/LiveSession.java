@@ -1,8 +1,5 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.protocol.Announcement;
-import dev.lattice.protocol.Feature;
-import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -39,7 +36,6 @@ final class LiveSession implements LinkListener {
     private final Set<Subscription> laggingSubscriptions = new LinkedHashSet<>();
     private @Nullable Set<Long> revocationFingerprints;
     private int ticksSinceReceive;
-    private boolean gatewayAddsAnnouncements;
 
     LiveSession(LiveService service, Link link) {
         this.service = service;
@@ -77,8 +73,7 @@ final class LiveSession implements LinkListener {
         } else if (message != null) {
             if (message instanceof GatewayMessage.Hello hello) {
                 revocationFingerprints = Set.copyOf(hello.revocationFingerprints());
-                gatewayAddsAnnouncements =
-                        Announcement.isSupportedBy(hello.identity().release().maxFeatureLevel());
+
                 sendMissingRevocations();
                 sendMessage(context.directory().createFullMap());
             }
@@ -222,19 +217,10 @@ final class LiveSession implements LinkListener {
                                     message.delta(),
                                     message.continuation(),
                                     true,
-                                    addAnnouncement(message),
+                                    message.originals(),
+                                    message.declaration(),
                                     listener));
         }
-    }
-
-    /** Returns the originals of {@code message}. A gateway of release 0.3.0 announces no undo, although its clients store marks. */
-    private Originals addAnnouncement(GatewayMessage.Submit message) {
-        return !gatewayAddsAnnouncements
-                        && context.directory().isEnabled(Feature.CONFLICT_CHECKS)
-                        && !Announcement.isPrefixOf(message.originals())
-                        && Announcement.mayContainUndo(message.delta(), message.continuation())
-                ? Announcement.addTo(message.originals())
-                : message.originals();
     }
 
     private void handleDisconnect(GatewayMessage.Disconnected message) {

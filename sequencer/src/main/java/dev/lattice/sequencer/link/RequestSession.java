@@ -52,19 +52,11 @@ public final class RequestSession implements LinkListener {
                     .handleRequest(
                             frame.documentId(),
                             keyed.key(),
-                            isRetraction(innerRequest),
                             respond,
                             keyedRespond -> checkRequest(frame.documentId(), innerRequest, keyed.key(), keyedRespond));
         } else {
             checkRequest(frame.documentId(), frame.request(), null, respond);
         }
-    }
-
-    /** A reverted conflict can open again, so a late attempt of this request would end it a second time. */
-    private static boolean isRetraction(DocumentRequest request) {
-        return request instanceof DocumentRequest.IfGeneration conditional
-                ? isRetraction(DocumentRequest.readFrom(new ByteReader(conditional.request())))
-                : request instanceof DocumentRequest.ResolveConflict resolve && resolve.isReverted();
     }
 
     private void checkRequest(String documentId, DocumentRequest request, @Nullable RequestKey key, Responder respond) {
@@ -146,7 +138,7 @@ public final class RequestSession implements LinkListener {
                     context,
                     documentId,
                     respond,
-                    conflicts -> conflicts.dismissConflict(resolve.conflictId(), resolve.isReverted()));
+                    conflicts -> conflicts.dismissConflict(resolve.conflictId(), resolve.marksSeq()));
         } else if (request instanceof DocumentRequest.ListConflicts list) {
             ConflictRequest.handleRequest(
                     context, documentId, respond, conflicts -> conflicts.listConflicts(list.user()));

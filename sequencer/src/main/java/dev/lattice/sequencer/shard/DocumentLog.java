@@ -30,8 +30,8 @@ public final class DocumentLog {
 
     /** Observes a document, and keeps it open. */
     public interface Listener {
-        /** {@code edit} is not committed yet. The listener must not append a record. */
-        default void onEditAppended(LogRecord.Edit edit) {}
+        /** {@link #areEditsHeld} has become false. */
+        default void onEditsReleased() {}
 
         /** {@link #getCommittedSeq} may have advanced. */
         default void onCommitted() {}
@@ -58,13 +58,13 @@ public final class DocumentLog {
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
     private @Nullable List<Waiter> openWaiters;
     private @Nullable DocumentHead committedHead;
-    private long seqAtOpen;
+
     private long assignedSeq;
     private boolean freezeAppended;
     private boolean deletionAppended;
     private long lastAppendedIndex;
-    private long lastAppendedOriginalSeq;
-    private long lastBaseSeq;
+    private long lastAppendedCheckSeq;
+    private boolean editsHeld;
     private long lastExpiryPosition;
     private int uncommittedCount;
     /** Set by the shard at each commit. */
@@ -145,10 +145,10 @@ public final class DocumentLog {
         return committedHead != null && committedHead.deleted();
     }
 
-    /** Returns whether an edit, committed or not, carries originals whose check has not committed. */
+    /** Returns whether an edit, committed or not, needs a check whose completion has not committed. */
     public boolean hasPendingCheck() {
         ConflictState conflicts = getCommittedHead().conflicts();
-        return Math.max(lastAppendedOriginalSeq, conflicts.reportedSeq()) > conflicts.checkedSeq();
+        return Math.max(lastAppendedCheckSeq, conflicts.reportedSeq()) > conflicts.checkedSeq();
     }
 
     /** Returns how long the oldest record of the latest commit waited for a quorum, apart from stalls of this node. */
@@ -235,8 +235,8 @@ public final class DocumentLog {
             assignedSeq++;
             uncommittedBytes += numbered.entry().length;
         }
-        if (record instanceof LogRecord.Edit edit && !edit.originals().isEmpty()) {
-            lastAppendedOriginalSeq = edit.seq();
+        if (record instanceof LogRecord.Edit edit && edit.needsCheck()) {
+            lastAppendedCheckSeq = edit.seq();
         }
         restoring |= record instanceof LogRecord.Restoration;
         lastRestorationAppended |= isLastRestoration(record);
@@ -245,32 +245,22 @@ public final class DocumentLog {
             lastExpiryPosition = getRecordPosition();
         }
         lastAppendedIndex = shard.appendRecord(this, record);
-        if (record instanceof LogRecord.Edit edit) {
-            for (Listener listener : listeners) {
-                listener.onEditAppended(edit);
-            }
+    }
+
+    /** Returns whether new edits must stay in their queue, so that the conflict check can reach the last entry. */
+    public boolean areEditsHeld() {
+        return editsHeld;
+    }
+
+    public void holdEdits() {
+        editsHeld = true;
+    }
+
+    public void releaseEdits() {
+        if (editsHeld) {
+            editsHeld = false;
+            listeners.forEach(Listener::onEditsReleased);
         }
-    }
-
-    /** Like {@link #appendRecord}. The client sent {@code edit} for version {@code baseSeq}, which is 0 if unknown. */
-    public void appendEdit(LogRecord.Edit edit, long baseSeq) {
-        lastBaseSeq = baseSeq;
-        appendRecord(edit);
-    }
-
-    /** Returns the {@code baseSeq} of the last {@link #appendEdit}. */
-    public long getLastBaseSeq() {
-        return lastBaseSeq;
-    }
-
-    /** Records that the client of the last appended edit may still send an original or a mark for it. */
-    public void recordAnnouncement() {
-        shard.announcements.addEntry(documentId, assignedSeq);
-    }
-
-    /** Returns the last such edit if it is recent, or else 0. Under a new owner, any earlier edit may be one. */
-    public long findAnnouncedSeq() {
-        return shard.announcements.findAnnouncedSeq(documentId, seqAtOpen);
     }
 
     /** Must precede the record of {@code user}, so that no log has that one without the name. Ignores an empty {@code name}. */
@@ -328,7 +318,7 @@ public final class DocumentLog {
                     restoring = storedHead.isEmpty();
                     openWaiters = null;
                     committedHead = head;
-                    seqAtOpen = head.seq();
+
                     assignedSeq = head.seq();
                     freezeAppended = head.freeze() != null;
                     deletionAppended = head.deleted();

@@ -21,7 +21,7 @@ public final class SequencerMetrics {
     private final Counter uploadExpiries;
     private final Counter rebases;
     private final Counter conflictChecks;
-    private final Counter ignoredOriginals;
+    private final Counter newConflicts;
     private final Map<Enum<?>, Counter> refusalsByReason = new HashMap<>();
 
     public SequencerMetrics(MeterRegistry registry) {
@@ -42,15 +42,18 @@ public final class SequencerMetrics {
                 .register(registry);
         rebases = describeCounter("rebases", "Late edits that were transformed through stored history")
                 .register(registry);
-        conflictChecks = describeCounter("conflict.checks", "Edits whose originals were checked for conflicts")
+        conflictChecks = describeCounter("conflict.checks", "Entries that were checked for conflicts")
                 .register(registry);
-        ignoredOriginals = describeCounter("conflict.originals.ignored", "Originals that did not match the log")
+        newConflicts = describeCounter("conflict.marks", "Conflicts that were announced under a new ID")
                 .register(registry);
     }
 
-    public void recordCheck(int ignoredOriginalCount) {
-        conflictChecks.increment();
-        ignoredOriginals.increment(ignoredOriginalCount);
+    public void recordChecks(long entryCount) {
+        conflictChecks.increment((double) entryCount);
+    }
+
+    public void recordNewConflicts(long conflictCount) {
+        newConflicts.increment((double) conflictCount);
     }
 
     /** Counts an edit that was not appended. */

@@ -24,7 +24,7 @@ final class ServedShard {
     final long epoch;
     final long recoveryEpoch;
     final ShardStore store;
-    final RecentAnnouncements announcements;
+
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
     private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
@@ -39,7 +39,7 @@ final class ServedShard {
         this.shard = shard;
         this.epoch = epoch;
         this.store = new ShardStore(node, shard);
-        this.announcements = new RecentAnnouncements(node.loop);
+
         this.startNanos = node.loop.getNanoTime();
         this.recoveryEpoch = node.log.getRecoveryEpoch(shard);
         this.uploadSweeper = new UploadSweeper(this);

@@ -148,7 +148,7 @@ public final class CommitCheck {
         LogRecord record = LogRecord.decode(entry.payload());
         DocumentHistory history = getHistory(record.documentId());
         history.getUploads().recordCommit(entry.index(), record, uploadTimeout);
-        history.recordCommit(record);
+        history.recordCommit(entry.index(), record);
     }
 
     private void checkFenceQuorum(int shard, long epoch) {

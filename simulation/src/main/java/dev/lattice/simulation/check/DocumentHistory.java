@@ -40,6 +40,7 @@ public final class DocumentHistory {
     private final ConflictCheck conflicts;
     private long revealedSeq;
     private boolean frozen;
+    private boolean frozenStrictly;
     private boolean deleted;
     private boolean deletionRevealed;
 
@@ -112,12 +113,13 @@ public final class DocumentHistory {
     }
 
     /** Records that a node treats {@code record} as committed. Each replica and each new owner repeats the call. */
-    public void recordCommit(LogRecord record) {
+    public void recordCommit(long logIndex, LogRecord record) {
         if (record instanceof LogRecord.Numbered numbered) {
             byte[] entry = numbered.seq() == 1 ? resolveFirstEntry(numbered.entry()) : numbered.entry();
             if (numbered.seq() == getCommittedSeq() + 1) {
                 appendVersion(numbered.seq(), entry);
-                conflicts.addEntry(numbered.seq() == 1 ? new LogRecord.Creation(documentId, 0, entry) : numbered);
+                conflicts.addRecord(
+                        logIndex, numbered.seq() == 1 ? new LogRecord.Creation(documentId, 0, entry) : numbered);
             } else {
                 requireEntry(numbered.seq(), entry);
             }
@@ -125,12 +127,14 @@ public final class DocumentHistory {
             closedClients.add(closure.client());
             checkRejection(closure.client(), closure.finalRecord().lastClientSeq());
         } else {
-            conflicts.addRecord(record);
+            conflicts.addRecord(logIndex, record);
             if (!frozen
                     && record instanceof LogRecord.Freeze freeze
-                    && freeze.stamp().user().equals(STRICT_SIGNER)
-                    && hasPendingCheck()) {
-                throw createViolation("was frozen before the check of an original");
+                    && freeze.stamp().user().equals(STRICT_SIGNER)) {
+                if (hasPendingCheck()) {
+                    throw createViolation("was frozen before the check of an entry");
+                }
+                frozenStrictly = true;
             }
             frozen |= record instanceof LogRecord.Freeze;
             deleted |= record instanceof LogRecord.Deletion;
@@ -192,18 +196,14 @@ public final class DocumentHistory {
         return conflicts.hasMarks();
     }
 
-    /** Returns whether a committed original awaits its check. */
+    /** Returns whether a committed entry awaits its check. */
     public boolean hasPendingCheck() {
-        return countPendingChecks() > 0;
+        return !deleted && conflicts.hasPendingCheck();
     }
 
-    public int countPendingChecks() {
-        return deleted ? 0 : conflicts.countPendingChecks();
-    }
-
-    /** Checks the logged marks against the logged originals, and returns how many conflicts those have. */
+    /** Checks the stored conflicts against the entries, and returns how many are open. */
     public int checkConflicts() {
-        return deleted ? 0 : conflicts.checkMarks();
+        return deleted ? 0 : conflicts.checkMarks(frozenStrictly);
     }
 
     /** Returns a hash of the log, on which two runs of one seed must agree. */

@@ -20,7 +20,7 @@ class DocumentHistoryTest {
 
     @BeforeEach
     void createDocumentAndSubmitEdit() {
-        history.recordCommit(new LogRecord.Creation(DOCUMENT_ID, 1, encodeEntry(0, Delta.insertAt(0, "甲丙\n"))));
+        history.recordCommit(1, new LogRecord.Creation(DOCUMENT_ID, 1, encodeEntry(0, Delta.insertAt(0, "甲丙\n"))));
         history.recordSubmission(new EditId(CLIENT, 1), new EditIntent("乙", "", "甲乙丙"), 0);
     }
 
@@ -74,7 +74,7 @@ class DocumentHistoryTest {
     }
 
     private void commitEdit(long seq, Delta delta) {
-        history.recordCommit(new LogRecord.Edit(DOCUMENT_ID, seq, encodeEntry(1, delta)));
+        history.recordCommit(seq, new LogRecord.Edit(DOCUMENT_ID, seq, encodeEntry(1, delta)));
     }
 
     private static byte[] encodeEntry(long clientSeq, Delta delta) {

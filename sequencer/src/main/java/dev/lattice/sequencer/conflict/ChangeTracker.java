@@ -1,0 +1,63 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.conflict.OpenConflict;
+import dev.lattice.ot.Delta;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Finds the conflicts that differ from what a client gets by moving the previous list through the entries. */
+final class ChangeTracker {
+    private static final int TOUCHED = Integer.MIN_VALUE;
+
+    private List<OpenConflict> conflicts = List.of();
+
+    /** The current start of each conflict, or {@link #TOUCHED} once an entry may have changed its text or adjoined it. */
+    private int[] starts = {};
+
+    void addEntry(Delta delta) {
+        int firstIndex = delta.getStartIndex();
+        int endIndex = delta.getBaseLength();
+        for (int index = 0; index < starts.length && !delta.isEmpty(); index++) {
+            OpenConflict conflict = conflicts.get(index);
+            if (endIndex < starts[index]) {
+                starts[index] += delta.getLengthChange();
+            } else if (starts[index] != TOUCHED && firstIndex <= starts[index] + conflict.end() - conflict.start()) {
+                starts[index] = TOUCHED;
+            }
+        }
+    }
+
+    /** Replaces the list, and returns the IDs of the conflicts that are new, changed or gone. */
+    Set<Long> updateConflicts(List<OpenConflict> newConflicts) {
+        Map<Long, Integer> indexesById = new HashMap<>();
+        for (int index = 0; index < conflicts.size(); index++) {
+            indexesById.put(conflicts.get(index).id(), index);
+        }
+        Set<Long> changedIds = new LinkedHashSet<>();
+        for (OpenConflict conflict : newConflicts) {
+            Integer index = indexesById.remove(conflict.id());
+            if (index == null || starts[index] != conflict.start() || !isAlike(conflicts.get(index), conflict)) {
+                changedIds.add(conflict.id());
+            }
+        }
+        changedIds.addAll(indexesById.keySet());
+        conflicts = newConflicts;
+        starts = newConflicts.stream().mapToInt(OpenConflict::start).toArray();
+        return changedIds;
+    }
+
+    private static boolean isAlike(OpenConflict first, OpenConflict second) {
+        return first.end() - first.start() == second.end() - second.start()
+                && first.users().equals(second.users())
+                && first.wordings().size() == second.wordings().size()
+                && IntStream.range(0, first.wordings().size())
+                        .allMatch(index -> Arrays.equals(
+                                first.wordings().get(index).content(),
+                                second.wordings().get(index).content()));
+    }
+}

@@ -1,0 +1,203 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.conflict.ConflictDetector;
+import dev.lattice.conflict.EditLog;
+import dev.lattice.conflict.OpenConflict;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.store.ConflictReader;
+import dev.lattice.store.ConflictState;
+import dev.lattice.store.DocumentHead;
+import dev.lattice.store.DocumentReader;
+import dev.lattice.store.DocumentVersion;
+import dev.lattice.store.LogRecord;
+import dev.lattice.store.StoredMark;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link ConflictWorker} that runs off the event loop: a detector and its stored state. Methods block. */
+public final class ConflictChecker {
+    /**
+     * What the event loop asks of one round.
+     *
+     * @param seq the version to reach
+     * @param state that of version {@code seq}
+     * @param versions those that are in memory, in ascending order
+     * @param storesState whether to create the records that update the log
+     */
+    record Round(
+            long seq,
+            ConflictState state,
+            List<DocumentVersion> versions,
+            List<MarkEdit> edits,
+            boolean storesState,
+            int featureLevel) {}
+
+    /**
+     * The outcome of a round, in version {@code seq}.
+     *
+     * @param changedIds the conflicts that have opened, changed or ended
+     * @param repair an edit that deletes second copies, which {@code conflicts} still marks
+     * @param isStored whether the log lacks nothing once it has {@code records}
+     */
+    record Result(
+            long seq,
+            List<OpenConflict> conflicts,
+            Set<Long> changedIds,
+            List<LogRecord> records,
+            @Nullable Delta repair,
+            String repairUser,
+            boolean isStored,
+            long heapBytes) {}
+
+    private final String documentId;
+    private final ConflictStorage storage;
+    private final ChangeTracker tracker = new ChangeTracker();
+
+    /** The stored marks of versions that the detector has not reached. */
+    private final ArrayDeque<StoredMark> unaddedMarks = new ArrayDeque<>();
+
+    private final List<Long> checkedSeqs = new ArrayList<>();
+    private final ConflictDetector detector;
+    private long cachedSeq;
+    private String lastUser = "";
+
+    /** Reads the stored state. The log must have no uncommitted record of another checker. */
+    ConflictChecker(String documentId, DocumentReader reader, Round round) {
+        this.documentId = documentId;
+        storage = new ConflictStorage(documentId);
+        ConflictReader stored = reader.getConflicts();
+        Optional<byte[]> checkpoint = storage.loadCheckpoint(stored);
+        EditLog log = new StoredEditLog(reader, round.versions(), List.of());
+        if (checkpoint.isPresent() && checkpoint.get().length > 0) {
+            detector = ConflictDetector.restore(log, checkpoint.get());
+            // A failover can keep a checkpoint without the completions that follow it.
+            stored.visitPendingChecks(
+                    round.state().checkedSeq(), detector.getSeq(), check -> checkedSeqs.add(check.seq()));
+        } else {
+            if (checkpoint.isEmpty()) {
+                unaddedMarks.addAll(storage.loadMarks(stored));
+            }
+            long seq = findLastCheckedSeq(reader, round);
+            detector = ConflictDetector.create(
+                    log,
+                    unaddedMarks.isEmpty()
+                            ? seq
+                            : Math.min(seq, unaddedMarks.element().conflict().seq()));
+        }
+        cachedSeq = detector.getSeq();
+        storage.recordLoad(detector);
+        tracker.updateConflicts(detector.listConflicts());
+    }
+
+    /** Returns the conflicts of the last version of {@code reader}, as a new owner finds them. */
+    public static List<OpenConflict> readConflicts(String documentId, DocumentReader reader) {
+        DocumentHead head = reader.readHead();
+        var round = new Round(head.seq(), head.conflicts(), List.of(), List.of(), false, FeatureLevel.HIGHEST);
+        var checker = new ConflictChecker(documentId, reader, round);
+        Result result;
+        do {
+            result = checker.checkBatch(reader, round, checker.readBatch(reader, round));
+        } while (result == null);
+        return result.conflicts();
+    }
+
+    /** Returns whether the load has found stored marks, whose IDs and ranges may differ from those that clients have. */
+    boolean hasUnaddedMarks() {
+        return !unaddedMarks.isEmpty();
+    }
+
+    /** Returns the version before the first entry that needs a check, or else the last version of {@code round}. */
+    private static long findLastCheckedSeq(DocumentReader reader, Round round) {
+        ConflictState state = round.state();
+        long[] seq = {state.hasPendingCheck() ? Math.max(1, state.checkedSeq()) : round.seq()};
+        if (state.hasPendingCheck()) {
+            reader.getConflicts().visitPendingChecks(seq[0], round.seq(), check -> {
+                seq[0] = check.seq() - 1;
+                return false;
+            });
+        }
+        return seq[0];
+    }
+
+    /** Returns the next entries of {@code round}, which may be none. */
+    EditBatch readBatch(DocumentReader reader, Round round) {
+        var batch = new EditBatch(detector.getSeq(), cachedSeq);
+        batch.readEdits(reader, round.seq(), round.state().hasPendingCheck());
+        for (MarkEdit edit : round.edits()) {
+            if (edit instanceof MarkEdit.Addition addition && batch.getLastSeq() == round.seq()) {
+                batch.addCost(
+                        addition.user(),
+                        addition.mark().end() - addition.mark().start(),
+                        addition.mark().seq());
+            }
+        }
+        return batch;
+    }
+
+    /** Returns null if {@code round} has entries after {@code batch}. */
+    @Nullable
+    Result checkBatch(DocumentReader reader, Round round, EditBatch batch) {
+        EditLog log = new StoredEditLog(reader, round.versions(), batch.edits);
+        while (!unaddedMarks.isEmpty() && unaddedMarks.element().conflict().seq() <= batch.getLastSeq()) {
+            StoredMark mark = unaddedMarks.remove();
+            detector.advanceTo(log, mark.conflict().seq());
+            detector.addMark(log, mark.getOfferedConflict(), Set.copyOf(mark.listReaders()));
+        }
+        detector.advanceTo(log, batch.getLastSeq());
+        batch.edits.forEach(edit -> tracker.addEntry(edit.delta()));
+        checkedSeqs.addAll(batch.pendingCheckSeqs);
+        cachedSeq = batch.edits.isEmpty() ? cachedSeq : batch.getOldestSeq();
+        lastUser = batch.edits.isEmpty()
+                ? lastUser
+                : batch.edits.get(batch.edits.size() - 1).user();
+        return detector.getSeq() < round.seq() ? null : finishRound(reader, log, round);
+    }
+
+    private Result finishRound(DocumentReader reader, EditLog log, Round round) {
+        for (MarkEdit edit : round.edits()) {
+            boolean isNewId = storage.tryUseId(reader.getConflicts(), edit.conflictId());
+            if (edit instanceof MarkEdit.Dismissal dismissal) {
+                detector.dismissConflict(dismissal.conflictId(), dismissal.marksSeq());
+            } else if (edit instanceof MarkEdit.Addition addition && isNewId) {
+                detector.addMark(log, addition.mark(), Set.of());
+            }
+        }
+        List<OpenConflict> conflicts = detector.listConflicts();
+        Set<Long> changedIds = tracker.updateConflicts(conflicts);
+        changedIds.forEach(storage::recordChange);
+        Delta repair = detector.createRepair();
+
+        // The first conflict sets the flag for which a client that opens the document lists them.
+        boolean storesState =
+                round.storesState() || (detector.hasDisputes() && !round.state().hasHadConflicts());
+        boolean isStored =
+                storesState || !(storage.isOutdated(detector) || round.state().hasPendingCheck());
+        List<LogRecord> records = storesState ? createRecords(reader.getConflicts(), round) : List.of();
+        return new Result(
+                detector.getSeq(),
+                conflicts,
+                changedIds,
+                records,
+                repair,
+                lastUser,
+                isStored,
+                detector.estimateHeapBytes());
+    }
+
+    private List<LogRecord> createRecords(ConflictReader stored, Round round) {
+        List<LogRecord> records = storage.createRecords(stored, detector, round.featureLevel());
+        long reportedSeq = round.state().reportedSeq();
+        if (round.state().hasPendingCheck() && !checkedSeqs.contains(reportedSeq)) {
+            checkedSeqs.add(reportedSeq);
+        }
+        // These come last, so that a failover repeats a check unless all of its conflicts are logged.
+        checkedSeqs.forEach(seq -> records.add(new LogRecord.CheckCompletion(documentId, seq)));
+        checkedSeqs.clear();
+        return records;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.Provenance;
+import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.store.LogRecord;
+
+/** Decides what one document logs beside each entry, and whether that entry needs a conflict check. */
+final class EditRecorder {
+    private final DocumentLog log;
+    private final ClusterLevel clusterLevel;
+    private final RecentChanges recentChanges;
+
+    EditRecorder(DocumentLog log, ClusterLevel clusterLevel) {
+        this.log = log;
+        this.clusterLevel = clusterLevel;
+        this.recentChanges = new RecentChanges(log.getAssignedSeq());
+    }
+
+    /** Returns the record of {@code accepted} as the next entry, which the caller must append. */
+    LogRecord.Edit createRecord(Submission submission, EditPreparation.Accepted accepted) {
+        long seq = log.getAssignedSeq() + 1;
+        Delta delta = accepted.delta();
+        Declaration declaration = accepted.declaration();
+        boolean isDeclared = submission.isDeclaredAt(clusterLevel.getLevel());
+        Originals originals = selectOriginals(submission, seq, isDeclared);
+
+        // Below feature level 5, only its originals keep the first base of a rebased edit.
+        boolean hasReferences =
+                !declaration.references().isEmpty() || !originals.isEmpty() || (isDeclared && submission.isRestore());
+        boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
+        boolean isConcurrent =
+                !isOnlyAuthor && recentChanges.hasOtherClientAfter(submission.client(), declaration.seenSeq());
+        boolean isLocal = !hasReferences && !accepted.isTrimmed() && delta.getFormattedLength() == 0;
+        boolean mayCollide = isConcurrent
+                && (!isLocal || recentChanges.hasNearChange(submission.client(), declaration.seenSeq(), delta));
+        recentChanges.addEntry(submission.client(), seq, delta, isLocal);
+
+        Provenance provenance = Provenance.NONE;
+        if (isDeclared) {
+            boolean isDeclaredDeletion = !declaration.isOpaque() && delta.getLengthChange() < delta.getInsertedLength();
+            // Any other declaration says no more than its absence.
+            if (isConcurrent || hasReferences || isDeclaredDeletion) {
+                provenance = new Provenance(declaration.encode(), originals);
+            }
+            originals = Originals.NONE;
+        } else if (mayCollide && submission.pipelined() && clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS)) {
+            originals = submission.originals().withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
+        }
+        boolean needsCheck = isDeclared ? mayCollide || hasReferences : !originals.isEmpty();
+        return new LogRecord.Edit(
+                log.getDocumentId(),
+                seq,
+                accepted.entry(),
+                delta.getSchemaVersion(),
+                originals,
+                provenance,
+                needsCheck);
+    }
+
+    /** The original of a request adds nothing to a declaration, nor to an entry that directly follows its base. */
+    private static Originals selectOriginals(Submission submission, long seq, boolean isDeclared) {
+        boolean isOvertaken = submission.rebaseCount() > 0 || submission.baseSeq() < seq - 1;
+        return submission.pipelined() || (isOvertaken && !isDeclared) ? submission.originals() : Originals.NONE;
+    }
+}
