@@ -1,99 +1,242 @@
 package dev.lattice.conflict;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
 import dev.lattice.protocol.Conflict;
-import dev.lattice.protocol.MarkChanges;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Original;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the conflicts of one document from its log, by the rule of docs/conflicts.md. It has no I/O, clock or thread of its own, and
  * one thread at a time may use it. No declaration makes it throw.
+ *
+ * <p>Its state is the disputes. The {@link Window} of recent versions is a cache: it is replayed from an earlier version when a
+ * declaration names one, and dropped when it has grown large. See journal/declared-edits.md.
  */
 public final class ConflictDetector {
     /** The {@code clientId} of the entries that {@link #createRepair} asks for must start with this. */
     public static final String REPAIR_CLIENT_PREFIX = "repair:";
 
-    private long seq;
+    /** A hunk touches nothing farther away. */
+    public static final int MAX_WORD_LENGTH = 64;
 
-    private ConflictDetector(long seq) {
-        this.seq = seq;
+    /** An edit that names an older version is marked without a check. */
+    static final int MAX_REPLAY_COUNT = 200_000;
+
+    /** The limit for a version that only the source of a concurrent entry names. */
+    private static final int MAX_INDIRECT_REPLAY_COUNT = 20_000;
+
+    /** Entries before the oldest named version, from which the screens of concurrent edits are rebuilt. */
+    private static final int REPLAY_MARGIN_COUNT = 128;
+
+    private static final long MAX_WINDOW_GROWTH_BYTES = 64 << 20;
+    private static final int BATCH_SIZE = 4096;
+
+    /** An edit of {@code user} that deletes a second copy. */
+    public record Repair(String user, Delta delta) {}
+
+    private final WorkCounter work = new WorkCounter();
+    private final int maxReplayCount;
+    private final int replayMarginCount;
+    private EditChecker checker;
+    private DisputeStore store;
+
+    /** The duplicates of the entries through this one have been returned, or belong to an earlier detector. */
+    private long repairedSeq;
+
+    private long replayedHeapBytes;
+
+    ConflictDetector(EditLog log, Checkpoint checkpoint, long seq, int maxReplayCount, int replayMarginCount) {
+        this.maxReplayCount = maxReplayCount;
+        this.replayMarginCount = replayMarginCount;
+        repairedSeq = seq;
+        checker = new EditChecker(new Window(seq, log.readContent(seq), work), 0);
+        checker.forgottenSeq = checkpoint.forgottenSeq();
+        store = new DisputeStore(checker.window, checker.disputes, checkpoint);
     }
 
     /** Returns a detector at version {@code seq}, in which nothing is disputed. */
     public static ConflictDetector create(EditLog log, long seq) {
-        return new ConflictDetector(seq);
+        var checkpoint = new Checkpoint(seq, 0, List.of(), Map.of());
+        return new ConflictDetector(log, checkpoint, seq, MAX_REPLAY_COUNT, REPLAY_MARGIN_COUNT);
     }
 
     /** Returns a detector at the version of {@code checkpoint}. It reads that version, and no entry. */
     public static ConflictDetector restore(EditLog log, byte[] checkpoint) {
-        throw new UnsupportedOperationException();
+        return restore(log, checkpoint, 0);
+    }
+
+    /** Like {@link #restore(EditLog, byte[])}, but skips the entries through {@code seq} if no conflict is open. */
+    public static ConflictDetector restore(EditLog log, byte[] checkpoint, long seq) {
+        Checkpoint decoded = Checkpoint.decode(checkpoint);
+        long startSeq = decoded.hasPresentRun() ? decoded.seq() : Math.max(seq, decoded.seq());
+        return new ConflictDetector(log, decoded, startSeq, MAX_REPLAY_COUNT, REPLAY_MARGIN_COUNT);
     }
 
     /** Returns the last entry that was checked. */
     public long getSeq() {
-        return seq;
+        return checker.window.getHeadSeq();
     }
 
     /** Checks the entries through {@code lastSeq}. It replays earlier ones, within a limit, if a declaration names their versions. */
     public void advanceTo(EditLog log, long lastSeq) {
-        seq = lastSeq;
+        while (getSeq() < lastSeq) {
+            List<LoggedEdit> batch = new ArrayList<>();
+            log.visitEdits(getSeq(), Math.min(lastSeq, getSeq() + BATCH_SIZE), batch::add);
+            if (checker.estimateHeapBytes() > 2 * replayedHeapBytes + MAX_WINDOW_GROWTH_BYTES) {
+                replayWindow(log, getSeq());
+            }
+            extendWindow(
+                    log, batch.stream().mapToLong(this::findOldestSeq).min().orElseThrow());
+            for (LoggedEdit edit : batch) {
+                resolveConcurrentSources(log, edit);
+                checker.applyEdit(edit, false, true);
+            }
+        }
     }
 
-    /** Returns the conflicts of version {@link #getSeq}, in order. */
+    /** Returns the oldest version that {@code edit} names within the limit. */
+    private long findOldestSeq(LoggedEdit edit) {
+        long minSeq = Math.max(1, edit.seq() - maxReplayCount);
+        Declaration declaration = ActionReader.getDeclaration(edit);
+        long oldestSeq = edit.seq() - 1;
+        for (long seq : new long[] {declaration.getOldestSeq(), declaration.seenSeq(), declaration.screenSeq()}) {
+            oldestSeq = seq >= minSeq ? Math.min(oldestSeq, seq) : oldestSeq;
+        }
+        for (Original original : edit.originals()) {
+            // Beyond the limit, the window must still have the edits that are then marked.
+            long seq = original.baseSeq() >= minSeq ? original.baseSeq() : Math.max(minSeq, edit.seq() - BATCH_SIZE);
+            oldestSeq = Math.min(oldestSeq, seq);
+        }
+        return oldestSeq;
+    }
+
+    /** Text that an entry since the versions of {@code edit} has restored may be text that {@code edit} touches. */
+    private void resolveConcurrentSources(EditLog log, LoggedEdit edit) {
+        if (checker.unresolvedSeqs.isEmpty()) {
+            return;
+        }
+        Declaration declaration = ActionReader.getDeclaration(edit);
+        boolean isPlain = declaration.references().isEmpty();
+        long minSeq = Math.max(
+                1, edit.seq() - Math.min(maxReplayCount, isPlain ? MAX_INDIRECT_REPLAY_COUNT : MAX_REPLAY_COUNT));
+        for (long afterSeq = findOldestSeq(edit); ; ) {
+            long oldestSeq = afterSeq;
+            for (long seq : checker.unresolvedSeqs.tailMap(afterSeq, false).values()) {
+                work.addUnits(1);
+                oldestSeq = seq >= minSeq ? Math.min(oldestSeq, seq) : oldestSeq;
+            }
+            if (oldestSeq >= checker.window.baseSeq) {
+                return;
+            }
+            extendWindow(log, oldestSeq);
+            afterSeq = oldestSeq;
+            minSeq = Math.max(minSeq, edit.seq() - MAX_INDIRECT_REPLAY_COUNT);
+        }
+    }
+
+    /** The window at least doubles, so all replays together cost at most twice the last one. */
+    private void extendWindow(EditLog log, long oldestSeq) {
+        long baseSeq = checker.window.baseSeq;
+        if (oldestSeq < baseSeq) {
+            long doubledSeq = Math.max(2 * baseSeq - getSeq(), getSeq() - maxReplayCount);
+            replayWindow(log, Math.max(1, Math.min(oldestSeq - replayMarginCount, doubledSeq)));
+        }
+    }
+
+    private void replayWindow(EditLog log, long baseSeq) {
+        long seq = getSeq();
+        Checkpoint checkpoint = createCheckpoint();
+        Document content = baseSeq == seq ? checker.window.content : log.readContent(baseSeq);
+        var replay = new EditChecker(new Window(baseSeq, content, work), getRevision());
+        if (baseSeq < seq) {
+            log.visitEdits(baseSeq, seq, edit -> replay.applyEdit(edit, true, edit.seq() > repairedSeq));
+        }
+        replay.forgottenSeq = checkpoint.forgottenSeq();
+        checker = replay;
+        store = new DisputeStore(replay.window, replay.disputes, checkpoint);
+        replayedHeapBytes = replay.estimateHeapBytes();
+    }
+
+    /** Returns the conflicts of version {@link #getSeq}, in order. A conflict gets a new ID when a later dispute joins it. */
     public List<OpenConflict> listConflicts() {
-        return List.of();
-    }
-
-    /** Returns how the list differs from what the previous results imply, or null. The first call compares with the checkpoint. */
-    public @Nullable MarkChanges pollChanges() {
-        return null;
+        return store.listConflicts();
     }
 
     /**
-     * Disputes the range of {@code mark}, whose version must not exceed {@link #getSeq}. Its ID is kept unless it joins a conflict,
-     * and its wordings last until the passage changes.
+     * Disputes the range of {@code mark}, whose version must not exceed {@link #getSeq}. The conflict has its ID until a later
+     * dispute joins it, and its wordings until the passage changes.
      *
      * @param readers the users who may read those wordings without the history permission
      */
-    public void addMark(EditLog log, Conflict mark, Set<String> readers) {}
+    public void addMark(EditLog log, Conflict mark, Set<String> readers) {
+        int[] range = {mark.start(), mark.end()};
+        long seq = Math.max(mark.seq(), Math.max(1, getSeq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT)));
+        if (mark.seq() < seq) {
+            log.visitEdits(Math.max(1, mark.seq()), seq, edit -> {
+                work.addUnits(5);
+                range[0] = edit.delta().transformPosition(range[0], false);
+                range[1] = edit.delta().transformPosition(range[1], true);
+            });
+        }
+        extendWindow(log, seq);
+        Document content = mark.wordings().isEmpty()
+                ? null
+                : mark.seq() == getSeq() ? checker.window.content : log.readContent(mark.seq());
+        store.addMark(mark, seq, range[0], range[1], content, readers);
+    }
 
     /** Ends the disputes of a conflict that entries through {@code marksSeq} caused. Returns false if no conflict has that ID. */
     public boolean dismissConflict(long conflictId, long marksSeq) {
-        return false;
+        return store.dismissConflict(conflictId, marksSeq);
     }
 
     /**
-     * Returns an edit of version {@link #getSeq} that deletes the second copies of equal restores and choices, or null. The copies
-     * are marked until it is logged. Log it with {@code Declaration.createPlain(getSeq(), getSeq(), null)}, transformed like any
-     * edit. Each copy is returned once.
+     * Returns an edit of version {@link #getSeq} that deletes the second copies of equal restores and choices, or null if none is
+     * left. The copies are marked until it is logged. Log it with {@code Declaration.createPlain(getSeq(), getSeq(), null)}, and
+     * advance past it before the next call.
      */
-    public @Nullable Delta createRepair() {
-        return null;
+    public @Nullable Repair createRepair() {
+        Repair repair = checker.repairs.createRepair();
+        repairedSeq = repair == null ? getSeq() : repairedSeq;
+        return repair;
+    }
+
+    /** Returns whether a conflict is open. */
+    public boolean hasConflicts() {
+        return !store.listPassages().isEmpty();
     }
 
     /** Returns whether any character is disputed, present or not. If none is, {@link #create} can replace a checkpoint. */
     public boolean hasDisputes() {
-        return false;
+        return store.hasDisputes();
     }
 
     /** Returns a number that grows whenever a dispute is added or ended, and not when text merely moves. */
     public long getRevision() {
-        return 0;
+        return checker.disputes.getRevision();
     }
 
-    /** Returns the disputes of version {@link #getSeq}: about 50 bytes for each, and at most 1 MiB of wordings. */
+    /** Returns the disputes of version {@link #getSeq}: up to 3,000 runs of about 30 bytes, and up to 1 MiB of wordings. */
     public byte[] exportCheckpoint() {
-        throw new UnsupportedOperationException();
+        return createCheckpoint().encode();
+    }
+
+    private Checkpoint createCheckpoint() {
+        return store.createCheckpoint(checker.forgottenSeq).limitDeletedRuns(getSeq() - maxReplayCount);
     }
 
     /** Returns the work so far, in units of about 100 ns. */
     public long getWorkCount() {
-        return 0;
+        return work.getUnitCount();
     }
 
     public long estimateHeapBytes() {
-        return 0;
+        return checker.estimateHeapBytes();
     }
 }

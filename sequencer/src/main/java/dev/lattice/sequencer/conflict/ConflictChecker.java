@@ -64,7 +64,6 @@ public final class ConflictChecker {
     private final List<Long> checkedSeqs = new ArrayList<>();
     private final ConflictDetector detector;
     private long cachedSeq;
-    private String lastUser = "";
 
     /** Reads the stored state. The log must have no uncommitted record of another checker. */
     ConflictChecker(String documentId, DocumentReader reader, Round round) {
@@ -152,9 +151,6 @@ public final class ConflictChecker {
         batch.edits.forEach(edit -> tracker.addEntry(edit.delta()));
         checkedSeqs.addAll(batch.pendingCheckSeqs);
         cachedSeq = batch.edits.isEmpty() ? cachedSeq : batch.getOldestSeq();
-        lastUser = batch.edits.isEmpty()
-                ? lastUser
-                : batch.edits.get(batch.edits.size() - 1).user();
         return detector.getSeq() < round.seq() ? null : finishRound(reader, log, round);
     }
 
@@ -170,7 +166,7 @@ public final class ConflictChecker {
         List<OpenConflict> conflicts = detector.listConflicts();
         Set<Long> changedIds = tracker.updateConflicts(conflicts);
         changedIds.forEach(storage::recordChange);
-        Delta repair = detector.createRepair();
+        ConflictDetector.Repair repair = detector.createRepair();
 
         // The first conflict sets the flag for which a client that opens the document lists them.
         boolean storesState =
@@ -183,8 +179,8 @@ public final class ConflictChecker {
                 conflicts,
                 changedIds,
                 records,
-                repair,
-                lastUser,
+                repair == null ? null : repair.delta(),
+                repair == null ? "" : repair.user(),
                 isStored,
                 detector.estimateHeapBytes());
     }

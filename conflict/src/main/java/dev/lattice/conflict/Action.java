@@ -1,0 +1,16 @@
+package dev.lattice.conflict;
+
+/**
+ * An edit as its author made it. An original gives an edit a second one.
+ *
+ * @param readableSeq the earliest version that the author may read, or 0 if that includes all that the action names
+ * @param removed all that it deletes from its screen
+ */
+record Action(
+        Edit edit,
+        long seenSeq,
+        long screenSeq,
+        long readableSeq,
+        boolean isOpaque,
+        boolean isContinuation,
+        IdList removed) {}

@@ -1,0 +1,238 @@
+package dev.lattice.conflict;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Declaration.Address;
+import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.Declaration.Source;
+import dev.lattice.protocol.Original;
+import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies declarations and originals against the log, and turns them into hunks. */
+final class ActionReader {
+    /** The characters that one declaration may name as lost, in runs. */
+    private static final int MAX_LOST_RUN_COUNT = 1 << 18;
+
+    /**
+     * @param screen before the edit
+     * @param isKnown false if the hunks are those of the logged entry, or concurrent entries precede the window
+     */
+    record Result(Action action, IdRope screen, List<Hunk> hunks, boolean isKnown) {}
+
+    private final Window window;
+    private final Screens screens;
+    private List<Hunk> uncheckedHunks = List.of();
+
+    ActionReader(Window window) {
+        this.window = window;
+        screens = new Screens(window);
+    }
+
+    /** Returns the declaration of {@code logged}, with what its absence or a restore's client ID implies. */
+    static Declaration getDeclaration(LoggedEdit logged) {
+        Declaration declaration = logged.declaration();
+        declaration = declaration == null ? Declaration.derive(logged.seq() - 1, logged.seq() - 1) : declaration;
+        RestoreClientId restore =
+                RestoreClientId.parseClientId(logged.clientId()).orElse(null);
+        if (restore == null) {
+            return declaration;
+        }
+        // The result of a restore on its screen is the restored version.
+        byte[] outline = declaration.outline();
+        Delta delta = outline == null
+                ? logged.delta()
+                : decodeOutline(outline, logged.delta().getInsertedLength());
+        List<Source> sources = Change.listChanges(delta == null ? Delta.EMPTY : delta).stream()
+                .filter(change -> change.insertLength() > 0)
+                .map(change -> new Source(
+                        change.insertOffset(),
+                        false,
+                        Address.inVersion(restore.seq(), change.resultIndex(), change.insertLength())))
+                .toList();
+        return new Declaration(
+                declaration.screenSeq(),
+                declaration.seenSeq(),
+                outline,
+                false,
+                false,
+                declaration.firstReadableSeq(),
+                References.fromSources(sources));
+    }
+
+    /** Every author may read the version that its edit applies to. */
+    static long limitReadableSeq(long firstReadableSeq, Edit edit) {
+        return Math.min(firstReadableSeq, edit.seq - 1);
+    }
+
+    static boolean isRestore(Edit edit) {
+        return RestoreClientId.isRestore(edit.client.clientId());
+    }
+
+    /** Reads {@code edit}, which is the head. */
+    Result readAction(Edit edit, List<Change> loggedChanges, Declaration declaration) {
+        long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
+        // Later entries are all its own, so they are on the screen as logged.
+        boolean isAsLogged = screenSeq >= edit.foreignSeq;
+        IdRope screen = screens.buildScreen(edit, isAsLogged ? edit.seq - 1 : screenSeq);
+        Delta outline =
+                isAsLogged || declaration.outline() == null ? edit.delta : decodeOutline(declaration.outline(), edit);
+        Result result = screen == null || outline == null
+                ? null
+                : readOutline(edit, loggedChanges, declaration, screen, outline);
+        if (result != null && outline != null && edit.screen != null) {
+            screens.addEdit(edit, outline, declaration.isContinuation(), edit.screen);
+            return result;
+        }
+        screens.skipEdit(edit);
+        screen = window.getVersion(edit.seq - 1);
+        result = Objects.requireNonNull(readOutline(edit, loggedChanges, declaration, screen, edit.delta));
+        return new Result(result.action, screen, result.hunks, false);
+    }
+
+    /** Returns the hunks of the logged edits that the originals of {@code logged} declare again. */
+    List<Hunk> readOriginals(LoggedEdit logged, Edit reporter) {
+        List<Hunk> hunks = new ArrayList<>(0);
+        for (Original original : logged.originals()) {
+            Client client =
+                    original.clientId().isEmpty() ? reporter.client : new Client(logged.user(), original.clientId());
+            long baseSeq = original.baseSeq();
+            boolean isInWindow = baseSeq >= window.baseSeq;
+            IdRope screen = isInWindow && baseSeq < reporter.seq ? window.getVersion(baseSeq) : null;
+            long readableSeq = logged.originalsReadableSeq() > baseSeq ? logged.originalsReadableSeq() : 0;
+            long clientSeq = original.firstClientSeq();
+            for (Original.Edit originalEdit : original.edits()) {
+                Edit edit = window.findEdit(client, clientSeq++);
+                if (edit != null && !isInWindow) {
+                    uncheckedHunks = new ArrayList<>(uncheckedHunks);
+                    uncheckedHunks.addAll(edit.hunks);
+                    continue;
+                }
+                Delta outline =
+                        edit == null || edit.seq <= baseSeq ? null : decodeOutline(originalEdit.outline(), edit);
+                if (edit == null || screen == null || outline == null) {
+                    break;
+                }
+                long seenSeq = edit.hunks.isEmpty()
+                        ? baseSeq
+                        : Math.min(baseSeq, edit.hunks.get(0).action.seenSeq());
+                var declaration = new Declaration(
+                        baseSeq, seenSeq, null, true, originalEdit.continuation(), readableSeq, References.NONE);
+                Result result = readOutline(edit, Change.listChanges(edit.delta), declaration, screen, outline);
+                if (result == null) {
+                    break;
+                }
+                hunks.addAll(result.hunks);
+                screen = edit.screen;
+            }
+        }
+        return hunks;
+    }
+
+    /** Returns, once, the hunks of originals that are older than the window. */
+    List<Hunk> pollUncheckedHunks() {
+        List<Hunk> hunks = uncheckedHunks;
+        uncheckedHunks = List.of();
+        return hunks;
+    }
+
+    private @Nullable Delta decodeOutline(byte[] outline, Edit edit) {
+        window.work.addUnits(outline.length / 4 + edit.insertedText.length() / 256);
+        return decodeOutline(outline, edit.insertedText.length());
+    }
+
+    private static @Nullable Delta decodeOutline(byte[] outline, int insertedLength) {
+        try {
+            Delta delta = OutlineCodec.decode(outline, insertedLength);
+            return delta.getInsertedLength() == insertedLength ? delta : null;
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            return null;
+        }
+    }
+
+    /** Sets the screen and the hunks of {@code edit}. Returns null if {@code outline} cannot have become the logged entry. */
+    private @Nullable Result readOutline(
+            Edit edit, List<Change> loggedChanges, Declaration declaration, IdRope screen, Delta outline) {
+        IdRope before = window.getVersion(edit.seq - 1);
+        IdRope after = window.getVersion(edit.seq);
+        boolean isAsLogged = screen == before && outline == edit.delta;
+        List<Change> changes = outline == edit.delta ? loggedChanges : Change.listChanges(outline);
+        if (!isAsLogged && !Screens.fitsScreen(outline, screen)) {
+            return null;
+        }
+        IdList removed = listRemoved(changes, screen);
+        if (!isAsLogged && !(removed.containsAll(listRemoved(loggedChanges, before)) && wereRemoved(removed))) {
+            return null;
+        }
+        References references = declaration.references();
+        IdList lostRemovals = resolveLost(references.lostRemovals(), edit);
+        IdList lostFormats = resolveLost(references.lostFormats(), edit);
+        Address lostAddress = references.lostNeighbor();
+        IdList lostNeighbor = lostAddress == null || lostAddress.length() != 1
+                ? null
+                : window.resolveAddress(lostAddress, edit.client);
+        long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
+        var action = new Action(
+                edit,
+                Math.min(declaration.seenSeq(), screenSeq),
+                screenSeq,
+                limitReadableSeq(declaration.firstReadableSeq(), edit),
+                declaration.isOpaque(),
+                declaration.isContinuation(),
+                removed.concat(lostRemovals));
+        edit.screen = isAsLogged ? after : screen.applyDelta(outline, edit.inserted);
+        var reader = new HunkReader(window, action);
+        List<Hunk> hunks = reader.readHunks(changes, screen, edit.screen, lostNeighbor);
+        reader.addLoggedNeighbors(loggedChanges, before, after);
+        if (outline.getFormattedLength() == 0 && edit.delta.getFormattedLength() > 0) {
+            hunks.addAll(reader.readHunks(
+                    loggedChanges.stream().filter(Change::isFormat).toList(), before, after, null));
+        }
+        if (!lostRemovals.isEmpty()) {
+            hunks.add(new Hunk(action, -1));
+            hunks.get(hunks.size() - 1).removed = lostRemovals;
+        }
+        if (!lostFormats.isEmpty()) {
+            hunks.add(new Hunk(action, -1));
+            hunks.get(hunks.size() - 1).formatted = lostFormats;
+        }
+        edit.hunks = hunks;
+        return new Result(action, screen, hunks, action.seenSeq() >= window.baseSeq);
+    }
+
+    private IdList listRemoved(List<Change> changes, IdRope base) {
+        var removed = new IdList.Builder();
+        for (Change change : changes) {
+            if (!change.isFormat()) {
+                removed.addAll(base.slice(change.index(), change.getEndIndex()));
+            }
+        }
+        return removed.build();
+    }
+
+    private boolean wereRemoved(IdList ids) {
+        boolean[] wereRemoved = {true};
+        window.removals.visitRuns(ids, (startId, endId, removal) -> wereRemoved[0] &= removal != null);
+        return wereRemoved[0];
+    }
+
+    private IdList resolveLost(List<Address> addresses, Edit edit) {
+        var lost = new IdList.Builder();
+        long runCount = 0;
+        for (Address address : addresses) {
+            IdList ids = runCount > MAX_LOST_RUN_COUNT ? null : window.resolveAddress(address, edit.client);
+            if (ids != null && lost.getLength() <= Schema.MAX_DOCUMENT_LENGTH) {
+                runCount += ids.getRunCount();
+                lost.addAll(ids);
+            }
+        }
+        return lost.build();
+    }
+}

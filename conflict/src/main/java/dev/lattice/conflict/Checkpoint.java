@@ -1,0 +1,134 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.OpenConflict.Wording;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The disputes of version {@code seq}, by address, so that they outlast a window.
+ *
+ * @param runs present characters are in version {@code seq}, and deleted ones in the last version that had them
+ * @param forgottenSeq disputes of text that was deleted through this entry may have been dropped
+ * @param wordings by conflict ID
+ */
+record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredWordings> wordings) {
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_DELETED_RUN_COUNT = 1000;
+
+    /** The label offset of {@code dispute} is the label of the first character. */
+    record Run(long seq, int index, int length, Dispute dispute) {}
+
+    /** Keeps the disputes of the text that was deleted last, and none from before {@code oldestSeq}. */
+    Checkpoint limitDeletedRuns(long oldestSeq) {
+        List<Run> sorted = new ArrayList<>(runs);
+        sorted.sort(Comparator.comparingLong(Run::seq).reversed().thenComparingInt(Run::index));
+        long presentCount = runs.stream().filter(run -> run.seq == seq).count();
+        int count = (int) Math.min(sorted.size(), presentCount + MAX_DELETED_RUN_COUNT);
+        while (count > presentCount && sorted.get(count - 1).seq < oldestSeq) {
+            count--;
+        }
+        long newForgottenSeq =
+                count == sorted.size() ? forgottenSeq : Math.max(forgottenSeq, sorted.get(count).seq + 1);
+        return new Checkpoint(seq, newForgottenSeq, List.copyOf(sorted.subList(0, count)), wordings);
+    }
+
+    boolean hasPresentRun() {
+        return runs.stream().anyMatch(run -> run.seq == seq);
+    }
+
+    byte[] encode() {
+        Map<Client, Integer> clientIndexes = new LinkedHashMap<>();
+        Map<Party, Integer> partyIndexes = new LinkedHashMap<>();
+        for (Run run : runs) {
+            for (Party party : run.dispute.parties()) {
+                clientIndexes.putIfAbsent(party.client(), clientIndexes.size());
+                partyIndexes.putIfAbsent(party, partyIndexes.size());
+            }
+        }
+        var writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(seq).writeVarint(forgottenSeq);
+        writer.writeList(
+                clientIndexes.keySet(),
+                (output, client) -> output.writeString(client.user()).writeString(client.clientId()));
+        writer.writeList(
+                partyIndexes.keySet(),
+                (output, party) -> output.writeVarint(clientIndexes.getOrDefault(party.client(), 0))
+                        .writeVarint(party.editSeq())
+                        .writeVarint(party.seenSeq())
+                        .writeVarint(party.readableSeq())
+                        .writeVarint(party.screenIndex() + 1L));
+        writer.writeList(
+                runs,
+                (output, run) -> output.writeVarint(seq - run.seq)
+                        .writeVarint(run.index)
+                        .writeVarint(run.length)
+                        .writeVarint(seq - run.dispute.seq())
+                        .writeVarint(run.dispute.labelOffset())
+                        .writeByte(run.dispute.kind().ordinal())
+                        .writeBoolean(run.dispute.isSeparator())
+                        .writeList(
+                                run.dispute.parties(),
+                                (list, party) -> list.writeVarint(partyIndexes.getOrDefault(party, 0))));
+        writer.writeList(
+                wordings.entrySet(),
+                (output, entry) -> writeWordings(output.writeVarint(entry.getKey()), entry.getValue()));
+        return writer.toByteArray();
+    }
+
+    static Checkpoint decode(byte[] encoded) {
+        var reader = new ByteReader(encoded);
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new MalformedDataException("A conflict checkpoint has the unknown formatVersion=" + formatVersion);
+        }
+        long seq = reader.readVarint();
+        long forgottenSeq = reader.readVarint();
+        List<Client> clients = reader.readList(fields -> new Client(fields.readString(), fields.readString()));
+        List<Party> parties = reader.readList(fields -> new Party(
+                clients.get(fields.readVarint32()),
+                fields.readVarint(),
+                fields.readVarint(),
+                fields.readVarint(),
+                fields.readVarint32() - 1));
+        List<Run> runs = reader.readList(fields -> new Run(
+                seq - fields.readVarint(),
+                fields.readVarint32(),
+                fields.readVarint32(),
+                new Dispute(
+                        seq - fields.readVarint(),
+                        fields.readVarint(),
+                        Dispute.Kind.values()[fields.readByte()],
+                        fields.readBoolean(),
+                        fields.readList(list -> parties.get(list.readVarint32())))));
+        Map<Long, StoredWordings> wordings = new LinkedHashMap<>();
+        for (int count = reader.readVarint32(); count > 0; count--) {
+            wordings.put(reader.readVarint(), readWordings(reader));
+        }
+        return new Checkpoint(seq, forgottenSeq, runs, wordings);
+    }
+
+    private static void writeWordings(ByteWriter writer, StoredWordings stored) {
+        writer.writeVarint(stored.length()).writeInt32(stored.checksum()).writeBoolean(stored.isExact());
+        writer.writeList(
+                stored.wordings(),
+                (output, wording) -> output.writeString(wording.user())
+                        .writeBytes(wording.content())
+                        .writeList(new TreeSet<>(wording.readers()), ByteWriter::writeString));
+    }
+
+    private static StoredWordings readWordings(ByteReader reader) {
+        return new StoredWordings(
+                reader.readVarint32(),
+                reader.readInt32(),
+                reader.readBoolean(),
+                reader.readList(fields -> new Wording(
+                        fields.readString(), fields.readBytes(), Set.copyOf(fields.readList(ByteReader::readString)))));
+    }
+}

@@ -1,0 +1,182 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.Checkpoint.Run;
+import dev.lattice.conflict.OpenConflict.Wording;
+import dev.lattice.conflict.Passages.DisputedRun;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Conflict;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the disputes of one window as conflicts, and converts them from and to a {@link Checkpoint}. */
+final class DisputeStore {
+    private static final int MAX_WORDING_BYTES = 1 << 20;
+
+    /** Beyond this, a checkpoint has one run for each conflict. */
+    private static final int MAX_PRESENT_RUN_COUNT = 2000;
+
+    /** The ended marks of earlier releases whose wordings an undo brings back. */
+    private static final int MAX_ENDED_MARK_COUNT = 50;
+
+    private final Window window;
+    private final Disputes disputes;
+    private final Map<Long, StoredWordings> storedWordings;
+
+    /** Disputes of text that was deleted before the window. */
+    private final List<Run> oldRuns = new ArrayList<>();
+
+    private List<Passage> passages = List.of();
+    private long listedSeq;
+    private long listedRevision;
+
+    /** The head of {@code window} must be the version of {@code checkpoint}, or a later one if that has no present run. */
+    DisputeStore(Window window, Disputes disputes, Checkpoint checkpoint) {
+        this.window = window;
+        this.disputes = disputes;
+        storedWordings = new LinkedHashMap<>(checkpoint.wordings());
+        for (Run run : checkpoint.runs()) {
+            if (run.seq() < window.baseSeq) {
+                oldRuns.add(run);
+                continue;
+            }
+            int[] offset = {0};
+            IdList ids = window.getVersion(run.seq()).slice(run.index(), run.index() + run.length());
+            disputes.runs.updateRuns(ids, (startId, endId, old) -> {
+                Dispute dispute = run.dispute().moveRun(offset[0], startId);
+                offset[0] += (int) (endId - startId);
+                return old == null || old.seq() < dispute.seq() ? dispute : old;
+            });
+        }
+    }
+
+    boolean hasDisputes() {
+        return !disputes.isEmpty() || !oldRuns.isEmpty();
+    }
+
+    List<Passage> listPassages() {
+        if (listedSeq != window.getHeadSeq() || listedRevision != disputes.getRevision()) {
+            passages = new Passages(window, disputes, window.getHead(), storedWordings).listPassages();
+            listedSeq = window.getHeadSeq();
+            listedRevision = disputes.getRevision();
+        }
+        return passages;
+    }
+
+    List<OpenConflict> listConflicts() {
+        var reader = new Wordings(window);
+        List<OpenConflict> conflicts = new ArrayList<>();
+        long remainingBytes = MAX_WORDING_BYTES;
+        for (Passage passage : listPassages()) {
+            StoredWordings stored = findStoredWordings(passage.id(), passage.start(), passage.end());
+            List<Wording> wordings =
+                    stored != null ? stored.wordings() : remainingBytes > 0 ? reader.listWordings(passage) : List.of();
+            remainingBytes -= wordings.stream()
+                    .mapToLong(wording -> wording.content().length)
+                    .sum();
+            conflicts.add(new OpenConflict(
+                    passage.id(),
+                    window.getHeadSeq(),
+                    passage.start(),
+                    passage.end(),
+                    passage.lastSeq(),
+                    passage.parties().stream()
+                            .map(party -> party.client().user())
+                            .distinct()
+                            .toList(),
+                    remainingBytes < 0 && stored == null ? List.of() : wordings));
+        }
+        return conflicts;
+    }
+
+    private @Nullable StoredWordings findStoredWordings(long conflictId, int start, int end) {
+        StoredWordings stored = storedWordings.get(conflictId);
+        return stored != null && stored.matchesPassage(window.content, start, end) ? stored : null;
+    }
+
+    /** Disputes {@code [start, end)} of version {@code seq} of the window, whose wordings apply to {@code mark} in {@code content}. */
+    void addMark(Conflict mark, long seq, int start, int end, @Nullable Document content, Set<String> readers) {
+        IdRope version = window.getVersion(seq);
+        int firstIndex = Math.max(0, Math.min(start, version.getLength() - 1));
+        List<Party> parties = Party.mergeParties(
+                List.of(), mark.users().stream().map(Party::fromUser).toList());
+        disputes.addMark(version.slice(firstIndex, Math.max(end, firstIndex + 1)), mark.id(), parties);
+        if (content != null && mark.start() <= mark.end() && mark.end() <= content.getLength()) {
+            List<Wording> wordings = mark.wordings().stream()
+                    .map(wording -> new Wording(wording.user(), wording.content(), Set.copyOf(readers)))
+                    .toList();
+            storedWordings.put(mark.id(), StoredWordings.create(content, mark.start(), mark.end(), true, wordings));
+        }
+    }
+
+    boolean dismissConflict(long conflictId, long marksSeq) {
+        for (Passage passage : listPassages()) {
+            if (passage.id() == conflictId) {
+                IdList ids = window.getHead().slice(passage.outerStart(), passage.outerEnd());
+                disputes.removeDisputes(ids, dispute -> dispute.seq() <= marksSeq);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Checkpoint createCheckpoint(long forgottenSeq) {
+        long seq = window.getHeadSeq();
+        List<Run> runs = new ArrayList<>(oldRuns);
+        List<DisputedRun> presentRuns = Passages.listRuns(disputes, window.getHead(), 0, Integer.MAX_VALUE);
+        if (presentRuns.size() <= MAX_PRESENT_RUN_COUNT) {
+            presentRuns.forEach(run -> runs.add(
+                    new Run(seq, run.index(), run.length(), run.dispute().moveRun(run.startId(), 0))));
+        } else {
+            for (Passage passage : listPassages()) {
+                var dispute = new Dispute(passage.lastSeq(), passage.id(), Dispute.Kind.LOSS, false, passage.parties());
+                runs.add(new Run(seq, passage.start(), Math.max(1, passage.end() - passage.start()), dispute));
+            }
+        }
+        disputes.runs.visitAll((runStartId, runEndId, dispute) -> window.removals.visitRuns(
+                IdList.fromRun(runStartId, (int) (runEndId - runStartId)), (startId, endId, removal) -> {
+                    if (dispute != null && removal != null && removal.isAbsent()) {
+                        runs.add(new Run(
+                                removal.seq() - 1,
+                                removal.getIndex(startId),
+                                (int) (endId - startId),
+                                dispute.moveRun(startId, 0)));
+                    }
+                }));
+        return new Checkpoint(seq, forgottenSeq, runs, collectWordings());
+    }
+
+    private Map<Long, StoredWordings> collectWordings() {
+        Map<Long, StoredWordings> wordings = new LinkedHashMap<>();
+        long byteCount = 0;
+        for (OpenConflict conflict : listConflicts()) {
+            StoredWordings stored = findStoredWordings(conflict.id(), conflict.start(), conflict.end());
+            if (stored == null && !conflict.wordings().isEmpty()) {
+                stored = StoredWordings.create(
+                        window.content, conflict.start(), conflict.end(), false, conflict.wordings());
+            }
+            if (stored != null) {
+                wordings.put(conflict.id(), stored);
+                byteCount += countBytes(stored);
+            }
+        }
+        int maxCount = wordings.size() + MAX_ENDED_MARK_COUNT;
+        for (Map.Entry<Long, StoredWordings> entry : storedWordings.entrySet()) {
+            if (!wordings.containsKey(entry.getKey())
+                    && wordings.size() < maxCount
+                    && (byteCount += countBytes(entry.getValue())) <= MAX_WORDING_BYTES) {
+                wordings.put(entry.getKey(), entry.getValue());
+            }
+        }
+        return wordings;
+    }
+
+    private static long countBytes(StoredWordings stored) {
+        return stored.wordings().stream()
+                .mapToLong(wording -> wording.content().length)
+                .sum();
+    }
+}

@@ -1,0 +1,202 @@
+package dev.lattice.conflict;
+
+import dev.lattice.ot.WordBoundaries;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what each hunk of one action touches, on its author's screen and as logged. */
+final class HunkReader {
+    /** Most words end within this many characters, which are read first. */
+    private static final int SHORT_WORD_LENGTH = 12;
+
+    private static final int CONTEXT_LENGTH = WordBoundaries.CONTEXT_LENGTH;
+
+    /** The characters on both sides of a replacement. {@code left} is empty at the start of the document. */
+    private record Ends(
+            IdList left, IdList right, boolean startsLine, boolean endsLine, boolean skipsLeft, boolean skipsRight) {
+        boolean touchesLeft() {
+            return !startsLine && !skipsLeft;
+        }
+
+        boolean touchesRight() {
+            return !endsLine && !skipsRight;
+        }
+    }
+
+    private record DeclaredHunk(Hunk hunk, Change change, Ends ends) {}
+
+    private final Window window;
+    private final Action action;
+    private final List<DeclaredHunk> replacements = new ArrayList<>(1);
+
+    HunkReader(Window window, Action action) {
+        this.window = window;
+        this.action = action;
+    }
+
+    /**
+     * Returns the hunks of {@code changes}, which turn the screen {@code before} into {@code after}.
+     *
+     * @param lostNeighbor stands for the left neighbor of the first hunk, unless it is null
+     */
+    List<Hunk> readHunks(List<Change> changes, IdRope before, IdRope after, @Nullable IdList lostNeighbor) {
+        List<Hunk> hunks = new ArrayList<>(changes.size());
+        for (Change change : changes) {
+            var hunk = new Hunk(action, change.resultIndex());
+            IdList changed = before.slice(change.index(), change.getEndIndex());
+            window.work.addUnits(20 + changed.getRunCount());
+            if (change.isFormat()) {
+                hunk.formatted = changed;
+                hunk.format = change.format();
+            } else {
+                hunk.removed = changed;
+                hunk.inserted = after.slice(change.resultIndex(), change.getResultEndIndex());
+                readNeighbors(hunk, change, before, after, hunks.isEmpty() ? lostNeighbor : null);
+            }
+            hunks.add(hunk);
+        }
+        return hunks;
+    }
+
+    private void readNeighbors(Hunk hunk, Change change, IdRope before, IdRope after, @Nullable IdList lostNeighbor) {
+        int start = change.resultIndex();
+        int end = change.getResultEndIndex();
+        IdList left = lostNeighbor == null ? after.slice(start - 1, start) : lostNeighbor;
+        Ends ends = readEnds(left, hunk.removed, hunk.inserted, after.slice(end, end + 1));
+        replacements.add(new DeclaredHunk(hunk, change, ends));
+        hunk.ends = ends.left.concat(ends.right);
+        if (ends.touchesLeft()) {
+            boolean changesWord =
+                    lostNeighbor == null && (!isBoundary(after, start) || !isBoundary(before, change.index()));
+            hunk.changesWord |= changesWord;
+            addNeighbors(hunk, changesWord ? after.slice(findWordEnd(after, start, -1), start) : left, changesWord);
+        }
+        if (ends.touchesRight()) {
+            boolean changesWord = !isBoundary(after, end) || !isBoundary(before, change.getEndIndex());
+            hunk.changesWord |= changesWord;
+            addNeighbors(hunk, changesWord ? after.slice(end, findWordEnd(after, end, 1)) : ends.right, changesWord);
+        }
+    }
+
+    /** Adds the neighbors of {@code loggedChanges}, which turn the version {@code before} into {@code after}. */
+    void addLoggedNeighbors(List<Change> loggedChanges, IdRope before, IdRope after) {
+        var hunksByRemovedId = new IdMap<DeclaredHunk>(window.work);
+        if (replacements.size() > 1) {
+            replacements.forEach(
+                    declared -> hunksByRemovedId.updateRuns(declared.hunk.removed, (start, end, old) -> declared));
+        }
+        int nextIndex = 0;
+        for (Change change : loggedChanges) {
+            if (change.isFormat()) {
+                continue;
+            }
+            IdList removed = before.slice(change.index(), change.getEndIndex());
+            Set<DeclaredHunk> members = new LinkedHashSet<>(replacements.size() == 1 ? replacements : List.of());
+            hunksByRemovedId.visitRuns(replacements.size() == 1 ? IdList.EMPTY : removed, (start, end, declared) -> {
+                if (declared != null) {
+                    members.add(declared);
+                }
+            });
+            int insertEnd = change.insertOffset() + change.insertLength();
+            for (;
+                    nextIndex < replacements.size()
+                            && replacements.get(nextIndex).change.insertOffset() < insertEnd;
+                    nextIndex++) {
+                if (replacements.get(nextIndex).change.insertLength() > 0) {
+                    members.add(replacements.get(nextIndex));
+                }
+            }
+            int start = change.resultIndex();
+            int end = change.getResultEndIndex();
+            Ends ends = readEnds(
+                    after.slice(start - 1, start), removed, after.slice(start, end), after.slice(end, end + 1));
+            members.forEach(declared -> addLoggedEnds(declared, change, ends, after));
+        }
+    }
+
+    private void addLoggedEnds(DeclaredHunk declared, Change logged, Ends ends, IdRope after) {
+        Hunk hunk = declared.hunk;
+        hunk.ends = hunk.ends.concat(ends.left.concat(ends.right).subtract(hunk.ends));
+        addNeighbors(hunk, ends.touchesLeft() ? ends.left.subtract(hunk.neighbors) : IdList.EMPTY, false);
+        addNeighbors(hunk, ends.touchesRight() ? ends.right.subtract(hunk.neighbors) : IdList.EMPTY, false);
+        // Transformation can merge two hunks, so the ends are those of this hunk's own text.
+        int start = logged.resultIndex();
+        int end = logged.getResultEndIndex();
+        int offset = declared.change.insertOffset() - logged.insertOffset();
+        if (!hunk.inserted.isEmpty() && offset >= 0 && offset < logged.insertLength()) {
+            start += offset;
+            end = start + hunk.inserted.getLength();
+            hunk.loggedIndex = start;
+        } else if (hunk.loggedIndex < 0) {
+            hunk.loggedIndex = start;
+        }
+        if (!declared.ends.skipsLeft) {
+            addNewline(hunk, declared.ends.left, declared.ends.startsLine, after.slice(start - 1, start));
+        }
+        if (!declared.ends.skipsRight) {
+            addNewline(hunk, declared.ends.right, declared.ends.endsLine, after.slice(end, end + 1));
+        }
+    }
+
+    private void addNewline(Hunk hunk, IdList declaredEnd, boolean isDeclaredNewline, IdList loggedEnd) {
+        if (!declaredEnd.equals(loggedEnd) && isDeclaredNewline != isNewline(loggedEnd)) {
+            hunk.newlines = hunk.newlines.concat(isDeclaredNewline ? declaredEnd : loggedEnd);
+        }
+    }
+
+    private void addNeighbors(Hunk hunk, IdList ids, boolean isWord) {
+        hunk.neighbors = hunk.neighbors.concat(ids);
+        if (!isWord && !ids.isEmpty() && isSeparator(readText(ids).charAt(0))) {
+            hunk.separators = hunk.separators.concat(ids);
+        }
+    }
+
+    static boolean isSeparator(char unit) {
+        return unit != '\n' && !Character.isLetterOrDigit(unit) && !Character.isSurrogate(unit);
+    }
+
+    /** Whole lines beside a newline have no neighbor at their other end. */
+    private Ends readEnds(IdList left, IdList removed, IdList inserted, IdList right) {
+        boolean startsLine = isNewline(left);
+        boolean endsLine = isNewline(right);
+        boolean skipsLeft = endsLine && isNewline(removed.slice(0, 1)) && isNewline(inserted.slice(0, 1));
+        boolean skipsRight = startsLine && isNewline(sliceLast(removed)) && isNewline(sliceLast(inserted));
+        return new Ends(left, right, startsLine, endsLine, skipsLeft, skipsRight);
+    }
+
+    private static IdList sliceLast(IdList ids) {
+        return ids.isEmpty() ? ids : IdList.fromRun(ids.getLastId(), 1);
+    }
+
+    /** Returns true for no character too. */
+    private boolean isNewline(IdList character) {
+        return character.isEmpty() || readText(character).charAt(0) == '\n';
+    }
+
+    private boolean isBoundary(IdRope screen, int index) {
+        int start = Math.max(0, index - CONTEXT_LENGTH);
+        return WordBoundaries.isBoundary(readText(screen.slice(start, index + CONTEXT_LENGTH)), index - start);
+    }
+
+    /** Returns the next word boundary from {@code index} in the direction of {@code step}. */
+    private int findWordEnd(IdRope screen, int index, int step) {
+        int length = 1;
+        for (int maxLength : new int[] {SHORT_WORD_LENGTH, ConflictDetector.MAX_WORD_LENGTH}) {
+            int start = Math.max(0, Math.min(index, index + step * maxLength) - CONTEXT_LENGTH);
+            String text = readText(screen.slice(start, Math.max(index, index + step * maxLength) + CONTEXT_LENGTH));
+            for (; length < maxLength; length++) {
+                if (WordBoundaries.isBoundary(text, index + step * length - start)) {
+                    return index + step * length;
+                }
+            }
+        }
+        return index + step * length;
+    }
+
+    private String readText(IdList ids) {
+        return window.readText(ids, action.readableSeq());
+    }
+}

@@ -1,0 +1,117 @@
+package dev.lattice.conflict;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A map from character IDs to values, held as runs. */
+final class IdMap<V> {
+    /** Receives a run of IDs with one value. */
+    interface RunVisitor<V> {
+        void visitRun(long startId, long endId, @Nullable V value);
+    }
+
+    /** Returns the new value of a run, or null to remove it. */
+    interface RunUpdater<V> {
+        @Nullable
+        V updateRun(long startId, long endId, @Nullable V value);
+    }
+
+    private static final class Run<V> {
+        long endId;
+        V value;
+
+        Run(long endId, V value) {
+            this.endId = endId;
+            this.value = value;
+        }
+    }
+
+    private final TreeMap<Long, Run<V>> runsByStart = new TreeMap<>();
+    private final WorkCounter work;
+
+    IdMap(WorkCounter work) {
+        this.work = work;
+    }
+
+    int getRunCount() {
+        return runsByStart.size();
+    }
+
+    @Nullable
+    V get(long id) {
+        Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
+        return entry != null && id < entry.getValue().endId ? entry.getValue().value : null;
+    }
+
+    /** Visits the runs that have a value, in ascending order. */
+    void visitAll(RunVisitor<V> visitor) {
+        work.addUnits(runsByStart.size());
+        runsByStart.forEach((startId, run) -> visitor.visitRun(startId, run.endId, run.value));
+    }
+
+    /** Visits all of {@code ids} in their order, also those without a value. */
+    void visitRuns(IdList ids, RunVisitor<V> visitor) {
+        for (int index = 0; index < ids.getRunCount(); index++) {
+            long endId = ids.getRunEnd(index);
+            for (long id = ids.getRunStart(index); id < endId; ) {
+                work.addUnits(1);
+                Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
+                Run<V> run = entry != null && id < entry.getValue().endId ? entry.getValue() : null;
+                long nextId = run == null ? findGapEnd(id, endId) : Math.min(run.endId, endId);
+                visitor.visitRun(id, nextId, run == null ? null : run.value);
+                id = nextId;
+            }
+        }
+    }
+
+    /** Updates all of {@code ids} in their order, also those without a value. */
+    void updateRuns(IdList ids, RunUpdater<V> updater) {
+        for (int index = 0; index < ids.getRunCount(); index++) {
+            long endId = ids.getRunEnd(index);
+            for (long id = ids.getRunStart(index); id < endId; ) {
+                work.addUnits(2);
+                id = updateFirstRun(id, endId, updater);
+            }
+        }
+    }
+
+    /** Returns the end of the run that it has updated. */
+    private long updateFirstRun(long id, long endId, RunUpdater<V> updater) {
+        Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
+        if (entry == null || entry.getValue().endId <= id) {
+            long gapEndId = findGapEnd(id, endId);
+            V value = updater.updateRun(id, gapEndId, null);
+            if (value != null) {
+                runsByStart.put(id, new Run<>(gapEndId, value));
+            }
+            return gapEndId;
+        }
+        Run<V> run = entry.getValue();
+        long nextId = Math.min(run.endId, endId);
+        V value = updater.updateRun(id, nextId, run.value);
+        if (value == run.value) {
+            return nextId;
+        }
+        if (nextId < run.endId) {
+            runsByStart.put(nextId, new Run<>(run.endId, run.value));
+        }
+        if (entry.getKey() < id) {
+            run.endId = id;
+            if (value != null) {
+                runsByStart.put(id, new Run<>(nextId, value));
+            }
+        } else if (value == null) {
+            runsByStart.remove(id);
+        } else {
+            run.endId = nextId;
+            run.value = value;
+        }
+        return nextId;
+    }
+
+    private long findGapEnd(long id, long endId) {
+        Long nextStartId = id + 1 == endId ? null : runsByStart.higherKey(id);
+        return nextStartId == null ? endId : Math.min(nextStartId, endId);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.lattice.conflict;
+
+import dev.lattice.protocol.Declaration.Source;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gives IDs to the text that one edit inserts. A character is new, unless its source is absent and equal to it. */
+final class Identities {
+    /** The inserted run from {@code copyStartId} repeats {@code [startId, endId)}, which is present. */
+    record Repetition(long startId, long endId, long copyStartId, boolean isCopy) {
+        IdList getOriginal() {
+            return IdList.fromRun(startId, (int) (endId - startId));
+        }
+
+        IdList getCopy() {
+            return IdList.fromRun(copyStartId, (int) (endId - startId));
+        }
+    }
+
+    final List<Repetition> repetitions = new ArrayList<>(0);
+
+    /** The inserted text whose source is older than the window, and the oldest version of those sources. */
+    final IdList.Builder unresolved = new IdList.Builder();
+
+    long unresolvedSeq = Long.MAX_VALUE;
+
+    /** The text that has returned from a deletion through {@code forgottenSeq}. */
+    final IdList.Builder forgotten = new IdList.Builder();
+
+    private final IdList.Builder inserted = new IdList.Builder();
+    private final Window window;
+    private final Edit edit;
+    private final long forgottenSeq;
+
+    /** Sets {@code edit.inserted}. Sources that its author may not read before {@code readableSeq} are not compared. */
+    Identities(Window window, Edit edit, List<Source> sources, long readableSeq, long forgottenSeq) {
+        this.window = window;
+        this.edit = edit;
+        this.forgottenSeq = forgottenSeq;
+        int length = edit.insertedText.length();
+        for (Source source : sources) {
+            int offset = source.insertOffset();
+            int end = offset + source.address().length();
+            if (offset < inserted.getLength() || end > length) {
+                continue;
+            }
+            addNewIds(offset);
+            IdList ids = window.resolveAddress(source.address(), edit.client);
+            if (ids != null) {
+                addSource(ids, source.isCopy(), readableSeq);
+            } else if (source.address().seq() < window.baseSeq && !source.isCopy()) {
+                unresolved.addRun(Window.createId(edit.seq, offset), Window.createId(edit.seq, end));
+                unresolvedSeq = Math.min(unresolvedSeq, source.address().seq());
+            }
+            addNewIds(end);
+        }
+        addNewIds(length);
+        edit.inserted = inserted.build();
+    }
+
+    private void addNewIds(int endOffset) {
+        inserted.addRun(Window.createId(edit.seq, inserted.getLength()), Window.createId(edit.seq, endOffset));
+    }
+
+    private void addSource(IdList ids, boolean isCopy, long readableSeq) {
+        window.removals.updateRuns(ids, (startId, endId, removal) -> {
+            int offset = inserted.getLength();
+            int length = (int) (endId - startId);
+            boolean isAbsent = removal != null && removal.isAbsent();
+            boolean isEqual = !(removal != null && isAbsent && removal.seq() <= readableSeq)
+                    && edit.insertedText.startsWith(window.readText(IdList.fromRun(startId, length), 0), offset);
+            if (isEqual && removal != null && isAbsent) {
+                inserted.addRun(startId, endId);
+                forgotten.addRun(startId, removal.seq() <= forgottenSeq ? endId : startId);
+                return removal.withReturn(edit);
+            }
+            if (isEqual) {
+                repetitions.add(new Repetition(startId, endId, Window.createId(edit.seq, offset), isCopy));
+            }
+            addNewIds(offset + length);
+            return removal;
+        });
+    }
+}

@@ -1,0 +1,117 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.ConflictDetector.Repair;
+import dev.lattice.conflict.Identities.Repetition;
+import dev.lattice.conflict.Touches.Collision;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds text that two users have restored or chosen at one position, and the edit that leaves it once. */
+final class Repairs {
+    /** {@code redundant} repeats {@code kept}. Both were present in version {@code seq}. */
+    record Duplicate(long seq, Client client, IdList kept, IdList redundant) {}
+
+    private final Window window;
+    private final Deque<Duplicate> duplicates = new ArrayDeque<>();
+
+    Repairs(Window window) {
+        this.window = window;
+    }
+
+    void addDuplicate(Duplicate duplicate) {
+        duplicates.add(duplicate);
+    }
+
+    /** Returns the duplicate if {@code hunk} restores text that is present beside it, or in an insert beside it. */
+    @Nullable
+    Duplicate findRestored(Hunk hunk, List<Repetition> repetitions) {
+        var originals = new IdList.Builder();
+        repetitions.forEach(repetition -> originals.addAll(repetition.getOriginal()));
+        IdList original = originals.build();
+        Edit edit = hunk.getEdit();
+        if (original.getLength() < hunk.inserted.getLength()) {
+            return adjoinsText(hunk, original) ? new Duplicate(edit.seq, edit.client, hunk.inserted, original) : null;
+        }
+        Removal removal = window.removals.get(original.getFirstId());
+        Edit returnEdit = removal == null ? null : removal.returnEdit();
+        boolean isAdjacent = adjoinsText(hunk, original);
+        for (Hunk other : returnEdit == null ? List.<Hunk>of() : returnEdit.hunks) {
+            window.work.addUnits(1);
+            isAdjacent = isAdjacent || (other.inserted.containsAll(original) && adjoinsText(hunk, other.inserted));
+        }
+        return isAdjacent ? new Duplicate(edit.seq, edit.client, original, hunk.inserted) : null;
+    }
+
+    /** Returns the duplicate if a rival has replaced the text that {@code hunk} replaces, by the same content beside it. */
+    @Nullable
+    Duplicate findChosen(Hunk hunk, List<Collision> collisions) {
+        int length = hunk.inserted.getLength();
+        for (Collision collision : length == 0 || hunk.removed.isEmpty() ? List.<Collision>of() : collisions) {
+            Hunk rival = collision.rival();
+            if (rival.inserted.getLength() != length || !rival.removed.equals(hunk.removed)) {
+                continue;
+            }
+            for (int index : new int[] {hunk.loggedIndex - length, hunk.loggedIndex + length}) {
+                if (window.getHead().slice(index, index + length).equals(rival.inserted)
+                        && window.content
+                                .getSlice(index, index + length)
+                                .equals(window.content.getSlice(hunk.loggedIndex, hunk.loggedIndex + length))) {
+                    return new Duplicate(hunk.getEdit().seq, hunk.getEdit().client, rival.inserted, hunk.inserted);
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean adjoinsText(Hunk hunk, IdList text) {
+        int end = hunk.loggedIndex + hunk.inserted.getLength();
+        IdRope head = window.getHead();
+        return head.slice(hunk.loggedIndex - text.getLength(), hunk.loggedIndex).equals(text)
+                || head.slice(end, end + text.getLength()).equals(text);
+    }
+
+    /** Returns the deletion of the next entry's duplicates, apart from those in which a later entry has deleted text. */
+    @Nullable
+    Repair createRepair() {
+        while (!duplicates.isEmpty()) {
+            String user = duplicates.getFirst().client.user();
+            long seq = duplicates.getFirst().seq;
+            var redundant = new IdList.Builder();
+            while (!duplicates.isEmpty() && duplicates.getFirst().seq == seq) {
+                Duplicate duplicate = duplicates.removeFirst();
+                if (!isRemovedAfter(duplicate.kept.concat(duplicate.redundant), seq)) {
+                    redundant.addAll(duplicate.redundant);
+                }
+            }
+            if (redundant.getLength() > 0) {
+                return new Repair(user, createDeletion(redundant.build()));
+            }
+        }
+        return null;
+    }
+
+    private boolean isRemovedAfter(IdList ids, long seq) {
+        boolean[] isRemoved = {false};
+        window.removals.visitRuns(
+                ids, (startId, endId, removal) -> isRemoved[0] |= removal != null && removal.seq() > seq);
+        return isRemoved[0];
+    }
+
+    private Delta createDeletion(IdList ids) {
+        var members = new IdMap<Boolean>(window.work);
+        members.updateRuns(ids, (startId, endId, old) -> true);
+        DeltaBuilder delta = Delta.builder();
+        members.visitRuns(window.getHead().slice(0, Integer.MAX_VALUE), (startId, endId, isMember) -> {
+            if (isMember == null) {
+                delta.retain((int) (endId - startId));
+            } else {
+                delta.delete((int) (endId - startId));
+            }
+        });
+        return delta.build();
+    }
+}

@@ -1,0 +1,31 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.OpenConflict.Wording;
+import dev.lattice.ot.Document;
+import java.util.List;
+
+/**
+ * The wordings of a conflict whose screens are gone. They last while its passage has this length and checksum.
+ *
+ * @param isExact whether the passage is neither widened nor joined, as for a mark of an earlier release
+ */
+record StoredWordings(int length, int checksum, boolean isExact, List<Wording> wordings) {
+    static StoredWordings create(Document content, int start, int end, boolean isExact, List<Wording> wordings) {
+        return new StoredWordings(end - start, computeChecksum(content, start, end), isExact, wordings);
+    }
+
+    boolean matchesPassage(Document content, int start, int end) {
+        return end - start == length && end <= content.getLength() && computeChecksum(content, start, end) == checksum;
+    }
+
+    /** Covers the formats of the passage, and the character on each side, with which a wording could merge. */
+    private static int computeChecksum(Document content, int start, int end) {
+        int checksum = content.getText(Math.max(0, start - 1), Math.min(content.getLength(), end + 1))
+                .hashCode();
+        for (var component : content.getSlice(start, end).getComponents()) {
+            checksum = 31 * (31 * checksum + component.length())
+                    + component.attributes().toMap().toString().hashCode();
+        }
+        return checksum;
+    }
+}

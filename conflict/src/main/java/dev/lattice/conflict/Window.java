@@ -1,0 +1,221 @@
+package dev.lattice.conflict;
+
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Declaration.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions from {@code baseSeq} to the head, as sequences of character IDs. An ID is the number of the entry that first inserted
+ * the character, or {@code baseSeq}, followed by 24 bits of its offset in that entry's text. Text that returns keeps its IDs.
+ */
+final class Window {
+    private static final int OFFSET_BITS = 24;
+    private static final char HIDDEN_CHARACTER = 'x';
+
+    /** Older entries keep one version in {@link #VERSION_INTERVAL}, which halves the memory of a keystroke. */
+    private static final int DENSE_VERSION_COUNT = 4096;
+
+    private static final int VERSION_INTERVAL = 16;
+
+    private record EditId(Client client, long clientSeq) {}
+
+    final long baseSeq;
+    final Document content;
+    final IdMap<Removal> removals;
+    final WorkCounter work;
+    private final Document baseContent;
+    private final IdRope baseVersion;
+    private final List<Edit> edits = new ArrayList<>();
+    private final Map<EditId, Edit> editsById = new HashMap<>();
+    private final Map<Client, Client> clients = new HashMap<>();
+    private IdRope head;
+
+    /** {@code content} is version {@code baseSeq}, and follows the head from now on. */
+    Window(long baseSeq, Document content, WorkCounter work) {
+        this.baseSeq = baseSeq;
+        this.content = content;
+        this.work = work;
+        removals = new IdMap<>(work);
+        baseContent = content.createSnapshot();
+        baseVersion = IdRope.fromRun(createId(baseSeq, 0), content.getLength());
+        head = baseVersion;
+    }
+
+    static long createId(long seq, int offset) {
+        return (seq << OFFSET_BITS) + offset;
+    }
+
+    static long getOriginSeq(long id) {
+        return id >>> OFFSET_BITS;
+    }
+
+    long getHeadSeq() {
+        return baseSeq + edits.size();
+    }
+
+    IdRope getHead() {
+        return head;
+    }
+
+    Edit getEdit(long seq) {
+        return edits.get((int) (seq - baseSeq - 1));
+    }
+
+    @Nullable
+    Edit findEdit(long seq) {
+        return seq > baseSeq && seq <= getHeadSeq() ? getEdit(seq) : null;
+    }
+
+    @Nullable
+    Edit findEdit(Client client, long clientSeq) {
+        return editsById.get(new EditId(client, clientSeq));
+    }
+
+    IdRope getVersion(long seq) {
+        if (seq == baseSeq) {
+            return baseVersion;
+        }
+        Edit edit = getEdit(seq);
+        if (edit.version != null) {
+            return edit.version;
+        }
+        work.addUnits(5L * edit.delta.getComponentCount());
+        return getVersion(seq - 1).applyDelta(edit.delta, edit.inserted);
+    }
+
+    /** Adds the next entry, and records what it deletes. {@link #finishEdit} must follow. */
+    Edit startEdit(LoggedEdit logged, List<Change> changes) {
+        Client client = clients.computeIfAbsent(new Client(logged.user(), logged.clientId()), key -> key);
+        Edit previous = findEdit(getHeadSeq());
+        long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
+        var edit = new Edit(logged, client, foreignSeq);
+        edits.add(edit);
+        editsById.put(new EditId(client, logged.clientSeq()), edit);
+        for (Change change : changes) {
+            if (!change.isFormat() && change.baseLength() > 0) {
+                recordRemoval(edit, change);
+            }
+        }
+        return edit;
+    }
+
+    private void recordRemoval(Edit edit, Change change) {
+        var deleted = Removal.captureContent(content, change.index(), change.getEndIndex());
+        long successorId =
+                head.slice(change.getEndIndex(), change.getEndIndex() + 1).getFirstId();
+        int[] index = {change.index()};
+        removals.updateRuns(head.slice(change.index(), change.getEndIndex()), (startId, endId, previous) -> {
+            var removal = new Removal(edit.seq, index[0] - startId, successorId, deleted, null);
+            index[0] += (int) (endId - startId);
+            return removal;
+        });
+    }
+
+    /** Makes {@code edit}, whose inserted IDs are now known, the head. */
+    void finishEdit(Edit edit) {
+        work.addUnits(
+                10L * (edit.delta.getComponentCount() + edit.inserted.getRunCount()) + edit.insertedText.length() / 64);
+        head = head.applyDelta(edit.delta, edit.inserted);
+        edit.version = head;
+        content.applyAccepted(edit.delta);
+        Edit old = findEdit(edit.seq - DENSE_VERSION_COUNT);
+        if (old != null && old.seq % VERSION_INTERVAL != 0) {
+            old.version = null;
+        }
+        if (old != null && !old.isParty) {
+            old.screen = null;
+        }
+    }
+
+    /** Returns the characters at an address that {@code client} declares, or null if the window does not have them. */
+    @Nullable
+    IdList resolveAddress(Address address, Client client) {
+        int end = address.index() + address.length();
+        if (address.seq() < baseSeq || address.seq() >= getHeadSeq()) {
+            return null;
+        }
+        IdList ids;
+        if (address.clientSeq() == 0) {
+            ids = getVersion(address.seq()).slice(address.index(), end);
+        } else {
+            Client author = address.clientId().isEmpty() ? client : new Client(client.user(), address.clientId());
+            Edit edit = findEdit(author, address.clientSeq());
+            ids = edit == null ? IdList.EMPTY : edit.inserted.slice(address.index(), end);
+            work.addUnits(edit == null ? 0 : edit.inserted.getRunCount() / 16);
+        }
+        work.addUnits(1 + ids.getRunCount());
+        return ids.getLength() == address.length() ? ids : null;
+    }
+
+    boolean isPresent(long id) {
+        Removal removal = removals.get(id);
+        return removal == null || !removal.isAbsent();
+    }
+
+    IdList selectPresent(IdList ids) {
+        var present = new IdList.Builder();
+        removals.visitRuns(ids, (startId, endId, removal) -> {
+            if (removal == null || !removal.isAbsent()) {
+                present.addRun(startId, endId);
+            }
+        });
+        return present.build();
+    }
+
+    /** Returns those of {@code ids} that no version from {@code readableSeq} on has. */
+    IdList selectHidden(IdList ids, long readableSeq) {
+        if (readableSeq <= baseSeq) {
+            return IdList.EMPTY;
+        }
+        var hidden = new IdList.Builder();
+        removals.visitRuns(ids, (startId, endId, removal) -> {
+            if (removal != null && removal.isAbsent() && removal.seq() <= readableSeq) {
+                hidden.addRun(startId, endId);
+            }
+        });
+        return hidden.build();
+    }
+
+    /** Returns the text of {@code ids}, with a letter for each character that no version from {@code readableSeq} on has. */
+    String readText(IdList ids, long readableSeq) {
+        var text = new StringBuilder(ids.getLength());
+        for (int run = 0; run < ids.getRunCount(); run++) {
+            long originSeq = getOriginSeq(ids.getRunStart(run));
+            int start = (int) (ids.getRunStart(run) - createId(originSeq, 0));
+            int end = (int) (ids.getRunEnd(run) - createId(originSeq, 0));
+            if (originSeq == baseSeq) {
+                text.append(baseContent.getText(start, end));
+            } else {
+                text.append(getEdit(originSeq).insertedText, start, end);
+            }
+        }
+        work.addUnits(1 + ids.getRunCount() + ids.getLength() / 64);
+        if (readableSeq > baseSeq) {
+            int[] index = {0};
+            removals.visitRuns(ids, (startId, endId, removal) -> {
+                boolean isHidden = removal != null && removal.isAbsent() && removal.seq() <= readableSeq;
+                for (long id = startId; isHidden && id < endId; id++) {
+                    text.setCharAt(index[0] + (int) (id - startId), HIDDEN_CHARACTER);
+                }
+                index[0] += (int) (endId - startId);
+            });
+        }
+        return text.toString();
+    }
+
+    /** Returns those of {@code ids} that {@code client} inserted, or that were inserted by version {@code seenSeq}. */
+    IdList selectSeen(IdList ids, Client client, long seenSeq) {
+        var seen = new IdList.Builder();
+        removals.visitRuns(ids, (startId, endId, removal) -> {
+            Edit edit = removal == null || removal.isAbsent() ? findEdit(getOriginSeq(startId)) : removal.returnEdit();
+            if (edit == null || edit.seq <= seenSeq || edit.client.equals(client)) {
+                seen.addRun(startId, endId);
+            }
+        });
+        return seen.build();
+    }
+}

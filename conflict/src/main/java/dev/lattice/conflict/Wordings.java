@@ -1,0 +1,113 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.OpenConflict.Wording;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a passage from the screen of each party, after its last colliding edit. */
+final class Wordings {
+    static final int MAX_WORDING_LENGTH = 16_384;
+
+    /** With more clients, hardly any screen is free of a merge. */
+    private static final int MAX_PARTY_COUNT = 8;
+
+    /** How far from its hunk a passage is sought on a screen, at first. */
+    private static final int SEARCH_RADIUS = 64;
+
+    private final Window window;
+
+    Wordings(Window window) {
+        this.window = window;
+    }
+
+    List<Wording> listWordings(Passage passage) {
+        int length = passage.end() - passage.start();
+        if (length > MAX_WORDING_LENGTH
+                || passage.parties().size() > MAX_PARTY_COUNT
+                || passage.end() == window.getHead().getLength()) {
+            return List.of();
+        }
+        IdList ids = window.getHead().slice(passage.start(), passage.end());
+        List<Wording> wordings = new ArrayList<>();
+        for (Party party : passage.parties()) {
+            IdList wording = findWording(party, passage, ids);
+            if (wording != null) {
+                wordings.add(new Wording(
+                        party.client().user(),
+                        DeltaCodec.encode(readContent(wording, passage, ids)),
+                        listReaders(wording, passage)));
+            }
+        }
+        return wordings;
+    }
+
+    private @Nullable IdList findWording(Party party, Passage passage, IdList ids) {
+        Edit edit = window.findEdit(party.editSeq());
+        if (edit == null || party.screenIndex() < 0) {
+            return null;
+        }
+        IdRope screen = edit.screen == null ? window.getVersion(edit.seq) : edit.screen;
+        IdList left = window.getHead().slice(passage.start() - 1, passage.start());
+        long rightId = window.getHead().slice(passage.end(), passage.end() + 1).getFirstId();
+        for (int radius = SEARCH_RADIUS + ids.getLength(); ; radius *= 16) {
+            int searchStart = Math.max(0, party.screenIndex() - radius);
+            IdList view = screen.slice(searchStart, party.screenIndex() + radius);
+            window.work.addUnits(view.getRunCount());
+            int start = left.isEmpty() ? 0 : view.indexOf(left.getFirstId()) + 1;
+            int end = view.indexOf(rightId);
+            if ((left.isEmpty() ? searchStart == 0 : start > 0) && end >= 0) {
+                IdList wording = view.slice(start, end);
+                return start <= end && isOffered(wording, party, ids, view) ? wording : null;
+            }
+            if (radius > MAX_WORDING_LENGTH || view.getRunCount() > MAX_WORDING_LENGTH / 16) {
+                return null;
+            }
+        }
+    }
+
+    /** A wording must not have text that its party had not seen, nor repeat or remove text that has moved. */
+    private boolean isOffered(IdList wording, Party party, IdList ids, IdList view) {
+        return wording.getLength() <= MAX_WORDING_LENGTH
+                && window.selectSeen(wording, party.client(), party.seenSeq()).getLength() >= wording.getLength()
+                && window.selectPresent(wording).subtract(ids).isEmpty()
+                && ids.intersect(view).subtract(wording).isEmpty();
+    }
+
+    /** Present characters have their current formats, so that a choice loses none. */
+    private Delta readContent(IdList wording, Passage passage, IdList ids) {
+        DeltaBuilder content = Delta.builder();
+        window.removals.visitRuns(wording, (startId, endId, removal) -> {
+            if (removal != null && removal.isAbsent()) {
+                removal.readContent(startId, endId).getComponents().forEach(content::append);
+                return;
+            }
+            for (long id = startId; id < endId; ) {
+                int index = ids.indexOf(id);
+                IdList run = ids.slice(index, index + (int) (endId - id));
+                int length = (int) (run.getRunEnd(0) - id);
+                window.content
+                        .getSlice(passage.start() + index, passage.start() + index + length)
+                        .getComponents()
+                        .forEach(content::append);
+                id += length;
+            }
+        });
+        return content.build();
+    }
+
+    /** Returns the users of the passage who may read a version with each deleted character of {@code wording}. */
+    private Set<String> listReaders(IdList wording, Passage passage) {
+        return passage.parties().stream()
+                .filter(party -> party.editSeq() > 0
+                        && window.selectHidden(wording, Math.max(party.seenSeq(), party.readableSeq()))
+                                .isEmpty())
+                .map(party -> party.client().user())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+}

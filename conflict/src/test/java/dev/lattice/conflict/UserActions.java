@@ -1,0 +1,96 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.Fragments.Fragment;
+import dev.lattice.conflict.Fragments.Key;
+import dev.lattice.conflict.SafetyOracle.FamilyEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Describes one action of a user to the {@link SafetyOracle}, from the screens before and after it. */
+record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged> after) {
+    static Set<Key> listKeys(List<Tagged> text) {
+        return Fragments.listFragments(text).stream().map(Fragment::key).collect(Collectors.toSet());
+    }
+
+    /** Returns the new fragments of characters that the user had seen, apart from those that return as they were in {@code oldKeys}. */
+    List<Key> listWrittenKeys(Set<Key> oldKeys) {
+        Set<Key> beforeKeys = listKeys(before);
+        List<Key> keys = new ArrayList<>();
+        for (Fragment fragment : Fragments.listFragments(after)) {
+            List<Tagged> characters = after.subList(fragment.start(), fragment.end());
+            boolean isOld = beforeKeys.contains(fragment.key())
+                    || (oldKeys.contains(fragment.key()) && characters.stream().allMatch(this::isRevived));
+            if (!isOld && characters.stream().allMatch(this::isSeen)) {
+                keys.add(fragment.key());
+            }
+        }
+        return keys;
+    }
+
+    /** Returns what a typist writes without the keys of other typists that have just appeared. */
+    List<Key> listTypedKeys() {
+        var typed = new UserActions(client, seenSeq, removeUnseenKeys(before), removeUnseenKeys(after));
+        return typed.listWrittenKeys(Set.of());
+    }
+
+    /** Returns the fragments that have one of {@code dismissed}. */
+    List<Key> listAcceptedKeys(List<Tagged> dismissed) {
+        Set<Tagged.Tag> tags = dismissed.stream().map(Tagged::tag).collect(Collectors.toSet());
+        return Fragments.listFragments(after).stream()
+                .filter(fragment -> after.subList(fragment.start(), fragment.end()).stream()
+                        .anyMatch(character -> tags.contains(character.tag())))
+                .map(Fragment::key)
+                .toList();
+    }
+
+    List<FamilyEvent> listEvents(List<Change> changes) {
+        List<FamilyEvent> events = new ArrayList<>();
+        for (Change change : changes) {
+            List<Tagged> result = after.subList(change.resultIndex(), change.getResultEndIndex());
+            if (change.isFormat()) {
+                Set<Integer> families =
+                        result.stream().map(character -> character.tag().family).collect(Collectors.toSet());
+                result.forEach(character -> events.add(new FamilyEvent(
+                        character.tag().family, new SafetyOracle.Format(character.isStruck(), families))));
+                continue;
+            }
+            before.subList(change.index(), change.getEndIndex())
+                    .forEach(character ->
+                            events.add(new FamilyEvent(character.tag().family, new SafetyOracle.Deletion())));
+            Tagged right = before.get(change.getEndIndex());
+            boolean isInLine = change.index() > 0
+                    && before.get(change.index() - 1).value() != '\n'
+                    && right.value() != '\n'
+                    && !Tagged.joinValues(result).contains("\n");
+            for (Tagged character : result) {
+                int family = character.tag().family;
+                if (character.tag().source != null) {
+                    events.add(new FamilyEvent(family, new SafetyOracle.Revival(character.isStruck())));
+                } else if (isInLine && !character.isSpace()) {
+                    events.add(new FamilyEvent(
+                            before.get(change.index() - 1).tag().family,
+                            new SafetyOracle.Insertion(family, right.tag().family)));
+                }
+            }
+        }
+        return events;
+    }
+
+    private List<Tagged> removeUnseenKeys(List<Tagged> text) {
+        return text.stream()
+                .filter(character -> !character.tag().isTyped
+                        || character.tag().client.equals(client)
+                        || character.tag().seq <= seenSeq)
+                .toList();
+    }
+
+    private boolean isSeen(Tagged character) {
+        return character.tag().client.equals(client) || character.tag().seq <= seenSeq || character.value() == '\n';
+    }
+
+    private boolean isRevived(Tagged character) {
+        return (character.tag().source != null && character.tag().client.equals(client)) || character.value() == '\n';
+    }
+}
