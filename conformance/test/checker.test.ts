@@ -83,7 +83,27 @@ const DEFECTS: [name: string, expectedRule: string, injectDefect: (record: Docum
     "concurrent restores exclude each other",
     ({ restores }) => restores.push({ user: "bob", clientId: "restore:1:4", clientSeq: 1, baseSeq: 4, seq: undefined }),
   ],
+  ["a repair that deletes the only copy", "a repair deletes only a second copy", (record) => appendRepair(record)],
 ];
+
+function appendRepair({ log }: DocumentRecord): void {
+  const id = { user: "bob", clientId: "repair:1", clientSeq: 1 };
+  log.push({ ...id, seq: log.length + 1, time: 0, delta: new Delta().delete(1) });
+}
+
+await test("accepts the repair of two equal replacements", () => {
+  const record = new DocumentRecord("deal");
+  const [content, delta] = [new Delta().insert("x\n"), new Delta().insert("A").delete(1)];
+  record.creations.push({ user: "alice", content, status: 201, at: 0 });
+  record.log.push({ seq: 1, user: "alice", clientId: "", clientSeq: 0, time: 0, delta: content });
+  for (const [index, logged] of [delta, new Delta().retain(1).insert("A")].entries()) {
+    const id = { user: "bob", clientId: `tab-${index}`, clientSeq: 1 };
+    record.sentEdits.push({ ...id, baseSeq: 1, delta, typedAt: START_MILLIS, sentAt: START_MILLIS });
+    record.log.push({ ...id, seq: index + 2, time: 0, delta: logged });
+  }
+  appendRepair(record);
+  assert.deepEqual(checkSafety(record), []);
+});
 
 await test("accepts a correct record", () => {
   assert.deepEqual(checkSafety(createCorrectRecord()), []);

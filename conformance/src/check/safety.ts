@@ -9,6 +9,7 @@ const RULES: Record<string, (record: DocumentRecord) => Iterable<string>> = {
   "each edit applies once": findDuplicatedEdits,
   "each client's edits keep their order": findReorderedEdits,
   "only valid, sent edits are logged": findForeignEdits,
+  "a repair deletes only a second copy": findWrongRepairs,
   "one entry per number": findConflictingEntries,
   "streams have no gaps or duplicates": findStreamGaps,
   "logged deltas equal the oracle's": findWrongTransformations,
@@ -81,10 +82,40 @@ function* findForeignEdits({ sentEdits, restores, log }: DocumentRecord) {
   const validEdits = [...sentEdits.filter((edit) => !edit.isForbidden), ...restores.filter(({ seq }) => seq)];
   const validIds = new Set(validEdits.map(formatEditId));
   for (const entry of log.slice(1)) {
-    if (!validIds.has(formatEditId(entry))) {
+    if (!validIds.has(formatEditId(entry)) && !isRepair(entry)) {
       yield `${formatEditId(entry)} at seq=${entry.seq} was rejected or never sent`;
     }
   }
+}
+
+function isRepair({ clientId }: { clientId: string }): boolean {
+  return clientId.startsWith("repair:");
+}
+
+/** The owner may delete the second copy of a text by which two clients have replaced a conflict. */
+function* findWrongRepairs({ sentEdits, log }: DocumentRecord) {
+  const replacements = sentEdits.filter(({ delta }) => delta.ops.some((op) => op.delete !== undefined));
+  const isWrittenTwice = (text: string) => {
+    const writers = replacements.filter(({ delta }) => getInsertedText(delta).includes(text));
+    return new Set(writers.map(getClientKey)).size >= 2;
+  };
+  let content = new Delta();
+  for (const entry of log.slice(0, log.findLastIndex(isRepair) + 1)) {
+    if (isRepair(entry)) {
+      const deletedTexts = entry.delta
+        .invert(content)
+        .ops.flatMap(({ insert }) => (insert as string | undefined) ?? []);
+      const onlyDeletes = entry.delta.ops.every((op) => op.insert === undefined && op.attributes === undefined);
+      if (!onlyDeletes || !deletedTexts.every(isWrittenTwice)) {
+        yield `${formatEditId(entry)} at seq=${entry.seq} is ${JSON.stringify(entry.delta)}, which is not the deletion of a second copy`;
+      }
+    }
+    content = content.compose(entry.delta);
+  }
+}
+
+function getInsertedText({ ops }: Delta): string {
+  return ops.map(({ insert }) => (insert as string | undefined) ?? "").join("");
 }
 
 function* findConflictingEntries({ observations, log }: DocumentRecord) {

@@ -123,6 +123,7 @@ export class EditorBinding {
   }
 
   redo(): void {
+    this.#sourceTracker.forgetCut();
     this.#applySdkEdit(() => this.#liveDocument.redo());
   }
 

@@ -1,11 +1,10 @@
-import { Delta } from "@lattice-docs/client";
+import { Delta, splitWords } from "@lattice-docs/client";
 import { alignLines, type TextPair } from "./line-alignment.js";
 
 /** Bounds the time for one pair of texts, which is quadratic in the worst case. Also keeps codes below the surrogates. */
 const MAX_WORD_COUNT = 10_000;
 /** Bounds the time for all pairs, and keeps the edit far below the SDK's limit of operations. */
 const MAX_TOTAL_WORD_COUNT = 100_000;
-const segmenter = new Intl.Segmenter(undefined, { granularity: "word" });
 
 function getText(inserts: Delta): string {
   return inserts.ops.map(({ insert }) => insert as string).join("");
@@ -58,7 +57,6 @@ function alignWords(
 ): { oldLength: number; newLength: number }[] {
   const wholeRange = { oldLength: oldText.length, newLength: newText.length };
   if (oldText === newText || budget.wordCount <= 0) return [wholeRange];
-  const splitWords = (text: string) => Array.from(segmenter.segment(text), ({ segment }) => segment);
   const [oldWords, newWords] = [splitWords(oldText), splitWords(newText)];
   if (oldWords.length + newWords.length > MAX_WORD_COUNT) return [wholeRange];
   budget.wordCount -= oldWords.length + newWords.length;

@@ -32,7 +32,8 @@ public final class DocumentClient {
     private final ClientEnvironment environment;
     private final DocumentCopy copy;
     private final DocumentListener listener;
-    private final PendingEdits pendingEdits;
+    private final PendingEdits pendingEdits = new PendingEdits();
+    private final SeenVersions seenVersions = new SeenVersions();
     private final EditSender sender;
     private final StreamApplier stream;
     private final PartAssembler parts;
@@ -63,7 +64,6 @@ public final class DocumentClient {
         this.environment = environment;
         this.copy = copy;
         this.listener = listener;
-        this.pendingEdits = new PendingEdits(environment.loop()::getNanoTime, listener::onEmptyEdit);
         this.sender = new EditSender(environment.loop(), environment.settings().windowSize(), pendingEdits);
         this.stream = new StreamApplier(copy, pendingEdits, sender);
         this.parts = new PartAssembler(listener);
@@ -103,7 +103,10 @@ public final class DocumentClient {
         }
         pendingEdits.requireCapacity(edit);
         copy.applyLocalEdit(edit);
-        long clientSeq = pendingEdits.add(edit, Feature.CONTINUATIONS.isEnabledAt(featureLevel));
+        long seenSeq = seenVersions.recordEdit(
+                environment.loop().getNanoTime(), getSeq(), followsOwnTyping(edit.getBaseLength()));
+        long clientSeq = pendingEdits.add(
+                new DeclaredEdit(edit, getSeq(), seenSeq), Feature.CONTINUATIONS.isEnabledAt(featureLevel));
         sender.recordKeystroke();
         presence.handleLocalChange(edit);
         sender.sendDueEdits();
@@ -197,8 +200,8 @@ public final class DocumentClient {
         if (generation == 0 && !opened.sendsSnapshot()) {
             throw new MalformedDataException("The first OPENED announces no snapshot");
         }
-        if (!Feature.CONTINUATIONS.isEnabledAt(opened.featureLevel()) && pendingEdits.hasContinuation()) {
-            // This gateway has not learned of the cluster's level yet, and a flag cannot be withdrawn.
+        if (!pendingEdits.canSendAt(opened.featureLevel())) {
+            // This gateway has not learned of the cluster's level yet, and a flag or a declaration cannot be withdrawn.
             connection.abandon("Pending edits need more than featureLevel=" + opened.featureLevel());
             return;
         }
@@ -246,6 +249,7 @@ public final class DocumentClient {
         }
         if (encodedContent != null) {
             Delta content = stream.applySnapshot(encodedContent, part.seq(), part.checksum());
+            seenVersions.reset(environment.loop().getNanoTime(), part.seq());
             presence.handleSnapshot(part.seq());
             startStream(connection, Objects.requireNonNull(opened));
             listener.onSnapshot(part.seq(), content);
@@ -261,6 +265,7 @@ public final class DocumentClient {
             connection.abandon("Entries from firstSeq=" + firstSeq + " do not follow seq=" + getSeq());
             return;
         }
+        seenVersions.advanceTime(environment.loop().getNanoTime(), getSeq());
         var entry = new ReceivedEntry();
         for (int index = 0; index < entryCount && !connection.isClosed(); index++) {
             ByteReader encodedEntry = entries.readDelimited();

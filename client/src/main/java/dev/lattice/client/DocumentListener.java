@@ -29,6 +29,7 @@ public interface DocumentListener {
     /** A participant joined, left or moved its selection other than by editing. */
     default void onPresenceChange() {}
 
-    /** The client has queued an empty edit, which only reports late edits for their conflict check. Do not call the client from here. */
+    /** @deprecated never called, because the client adds no edits of its own */
+    @Deprecated
     default void onEmptyEdit(long clientSeq) {}
 }

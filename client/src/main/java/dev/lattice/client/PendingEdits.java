@@ -1,25 +1,29 @@
 package dev.lattice.client;
 
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.FormatGaps;
 import dev.lattice.ot.InvalidDeltaException;
-import dev.lattice.ot.LineEdits;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 
 /** The unacknowledged edits of one client ID, oldest first. The sent ones are a prefix. */
 final class PendingEdits {
-    /** More than the window is needed only when composed edits reach the size limits. */
-    private static final int MAX_EDIT_COUNT = 64;
+    /** More than the window is needed only when composed edits are sealed, or reach the size limits. */
+    private static final int MAX_EDIT_COUNT = 1000;
+
+    private static final int MAX_UNSEALED_EDIT_COUNT = 64;
+
+    /** Below feature level 5, an entry within this many characters of an edit makes its original due. */
+    private static final int ORIGINAL_DISTANCE = 32;
+
+    private static final byte[] NO_BYTES = {};
 
     private static final int MAX_UTF8_BYTES_PER_UNIT = 3;
 
@@ -32,62 +36,56 @@ final class PendingEdits {
         /** Never changes once the edit was sent. */
         boolean continuation;
 
-        /** Whether an original has it. Nothing is composed into it then, or the owner could not verify that original. */
-        boolean isCovered;
+        DeclaredEdit declared;
 
-        /** The encoded originals that travel with it. */
-        byte[] originals = Originals.NONE.encoded();
+        /** Whether an entry may have transformed away what it declares. Nothing is composed into it then. */
+        boolean isSealed;
 
-        final long madeNanos;
+        /** Below feature level 5, the encoded original of this edit and the earlier ones. */
+        byte[] original = NO_BYTES;
+
         long firstSentNanos;
         long lastSentNanos;
         int sendCount;
 
-        Edit(long clientSeq, Delta delta, boolean continuation, long madeNanos) {
-            this.madeNanos = madeNanos;
+        Edit(long clientSeq, DeclaredEdit declared, boolean continuation) {
             this.clientSeq = clientSeq;
-            this.delta = delta;
+            this.delta = declared.delta();
+            this.declared = declared;
             this.continuation = continuation;
         }
     }
 
     private final List<Edit> edits = new ArrayList<>(0);
     private final TypingRun typingRun = new TypingRun();
-    private final LongSupplier clock;
-    private final LongConsumer onEmptyEdit;
-    private final OriginalKeeper originals;
     private long lastClientSeq;
-    private boolean sendsProvisionalOriginals;
-
-    /** {@code onEmptyEdit} gets the {@code clientSeq} of each edit that is added only to carry an original. */
-    PendingEdits(LongSupplier clock, LongConsumer onEmptyEdit) {
-        this.clock = clock;
-        this.onEmptyEdit = onEmptyEdit;
-        this.originals = new OriginalKeeper(clock);
-    }
+    private boolean sendsDeclarations;
+    private boolean sendsOriginals;
 
     void handleOpened(int featureLevel) {
-        originals.handleOpened(Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel));
-        sendsProvisionalOriginals = Feature.PROVISIONAL_ORIGINALS.isEnabledAt(featureLevel);
+        sendsDeclarations = Feature.DECLARATIONS.isEnabledAt(featureLevel);
+        sendsOriginals = !sendsDeclarations && Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel);
+    }
+
+    /** Returns whether a connection at {@code featureLevel} can send these edits without losing a flag or a declaration. */
+    boolean canSendAt(int featureLevel) {
+        if (sendsDeclarations && !edits.isEmpty()) {
+            return Feature.DECLARATIONS.isEnabledAt(featureLevel);
+        }
+        return Feature.CONTINUATIONS.isEnabledAt(featureLevel) || edits.stream().noneMatch(edit -> edit.continuation);
     }
 
     ClientMessage.Submit createSubmit(Edit edit, long baseSeq, long attempt) {
         byte[] delta = DeltaCodec.encode(edit.delta);
-        byte[] carried = originals.isEnabled() ? collectOriginals(edit) : Originals.NONE.encoded();
-        byte[] payload = carried.length == 0 ? delta : joinBytes(delta, carried);
-        return new ClientMessage.Submit(edit.clientSeq, baseSeq, attempt, payload, edit.continuation, carried.length);
-    }
-
-    /** The later edits may never arrive, so {@code edit} takes a provisional copy of their originals. */
-    private byte[] collectOriginals(Edit edit) {
-        byte[] provisional = Originals.NONE.encoded();
-        for (int index = edits.indexOf(edit) + 1; sendsProvisionalOriginals && index < edits.size(); index++) {
-            byte[] later = edits.get(index).originals;
-            if (later.length > 0 && provisional.length + later.length <= Limits.PART_BYTES) {
-                provisional = joinBytes(provisional, later);
-            }
-        }
-        return Originals.appendProvisional(edit.originals, provisional);
+        byte[] original = sendsOriginals ? edit.original : NO_BYTES;
+        byte[] declaration = sendsDeclarations ? edit.declared.encodeDeclaration(edit.delta) : NO_BYTES;
+        byte[] payload = new ByteWriter(delta.length + original.length + declaration.length)
+                .writeRaw(delta)
+                .writeRaw(original)
+                .writeRaw(declaration)
+                .toByteArray();
+        return new ClientMessage.Submit(
+                edit.clientSeq, baseSeq, attempt, payload, edit.continuation, original.length, declaration.length);
     }
 
     boolean isEmpty() {
@@ -106,24 +104,19 @@ final class PendingEdits {
         return !edits.isEmpty() && edits.get(0).sendCount > 0;
     }
 
-    boolean hasContinuation() {
-        return edits.stream().anyMatch(edit -> edit.continuation);
-    }
-
     TypingRun getTypingRun() {
         return typingRun;
     }
 
     List<Delta> getDeltas() {
-        return edits.stream()
-                .filter(edit -> edit.originals.length == 0 || !edit.delta.isEmpty())
-                .map(edit -> edit.delta)
-                .toList();
+        return edits.stream().map(edit -> edit.delta).toList();
     }
 
     /** Throws if {@link #add} must not be called with {@code delta}. */
     void requireCapacity(Delta delta) {
-        if (edits.size() >= MAX_EDIT_COUNT) {
+        if (edits.size() >= MAX_UNSEALED_EDIT_COUNT
+                && (edits.size() >= MAX_EDIT_COUNT
+                        || edits.stream().filter(edit -> !edit.isSealed).count() >= MAX_UNSEALED_EDIT_COUNT)) {
             throw new IllegalStateException("pendingEditCount=" + edits.size() + " has reached its limit");
         }
         if (getMaxEncodedBytes(delta) > Limits.MAX_EDIT_BYTES) {
@@ -138,46 +131,37 @@ final class PendingEdits {
     }
 
     /**
-     * Adds {@code delta} and returns its {@code clientSeq}. It is composed only into an edit that was never sent: the
+     * Adds {@code declared} and returns its {@code clientSeq}. It is composed only into an edit that was never sent: the
      * server may already hold a sent one, and would drop the addition as a duplicate. A composed edit has the
      * flag of its first insert, so a continuation takes no insert that starts another run.
      */
-    long add(Delta delta, boolean mayContinue) {
+    long add(DeclaredEdit declared, boolean mayContinue) {
+        Delta delta = declared.delta();
         boolean continuation = typingRun.recordEdit(delta) && mayContinue;
         Edit last = edits.isEmpty() ? null : edits.get(edits.size() - 1);
-        if (last != null && last.sendCount == 0 && !last.isCovered) {
+        if (last != null && last.sendCount == 0 && !last.isSealed) {
             boolean hasInsert = last.delta.getInsertedLength() > 0;
             boolean startsRun = !continuation && delta.getInsertedLength() > 0;
             Delta composed = last.delta.compose(delta);
             if (isWellWithinLimits(composed) && !(hasInsert && last.continuation && startsRun)) {
                 last.continuation = hasInsert ? last.continuation : continuation;
                 last.delta = composed;
+                long seenSeq = Math.min(last.declared.seenSeq(), declared.seenSeq());
+                last.declared = new DeclaredEdit(composed, declared.screenSeq(), seenSeq);
                 return last.clientSeq;
             }
         }
-        edits.add(new Edit(++lastClientSeq, delta, continuation, clock.getAsLong()));
+        edits.add(new Edit(++lastClientSeq, declared, continuation));
         return lastClientSeq;
     }
 
     /** Transforms another client's entry, which follows {@code seq}, and each pending edit against each other, and returns the entry's result. */
     Delta transformEntry(long seq, Delta entry) {
-        for (int index = 0; index < edits.size(); index++) {
-            if ((!edits.get(index).isCovered || originals.hasOriginal())
-                    && LineEdits.mayMisplaceFormat(entry, edits.get(index).delta)) {
-                originals.requestCheck();
-                break;
-            }
+        if (!edits.isEmpty()) {
+            sealLastEdit(seq, entry);
         }
-        reportLateOriginal();
-        originals.keepEdits(seq, edits, entry);
-        reportLateOriginal();
         Delta change = entry;
         for (int index = 0; index < edits.size(); index++) {
-            if (originals.hasOriginal()
-                    && (LineEdits.mayDisplaceAppend(change, edits.get(index).delta)
-                            || FormatGaps.hasGap(change, edits.get(index).delta))) {
-                originals.requestCheck();
-            }
             Edit edit = edits.get(index);
             Delta original = edit.delta;
             edit.delta = change.transformSubmitted(original, edit.continuation);
@@ -188,44 +172,51 @@ final class PendingEdits {
     }
 
     Edit removeOldest() {
-        reportLateOriginal();
-        originals.handleAcknowledgement(edits.get(0).clientSeq);
         return edits.remove(0);
     }
 
     /** Removes all edits, and starts the numbering of a new client ID. */
     void reset() {
         edits.clear();
-        originals.clear();
         typingRun.clear();
         lastClientSeq = 0;
     }
 
-    private void reportLateOriginal() {
-        byte[] original = originals.takeLateOriginal();
-        if (original == null) {
+    /** Seals the last edit if {@code entry}, which follows {@code seq}, may conflict with a pending edit. */
+    private void sealLastEdit(long seq, Delta entry) {
+        Edit last = edits.get(edits.size() - 1);
+        if (last.isSealed || (last.sendCount > 0 && !sendsOriginals)) {
             return;
         }
-        Edit carrier = edits.get(edits.size() - 1);
-        // The owner may already have a sent edit, and would drop the original with the duplicate.
-        boolean isSent = carrier.sendCount > 0;
-        if (original.length + (isSent ? 0 : carrier.originals.length) > Limits.MAX_ORIGINALS_BYTES) {
-            return;
+        last.isSealed = isNearAnyEdit(entry, sendsOriginals ? ORIGINAL_DISTANCE : 0);
+        // If the owner already has a sent edit, it has received that edit untransformed, and needs no original.
+        if (last.isSealed && sendsOriginals) {
+            last.original = encodeOriginal(seq);
         }
-        if (isSent) {
-            carrier = new Edit(++lastClientSeq, Delta.EMPTY, false, clock.getAsLong());
-            carrier.isCovered = true;
-            edits.add(carrier);
-            onEmptyEdit.accept(carrier.clientSeq);
-        }
-        carrier.originals = joinBytes(carrier.originals, original);
     }
 
-    private static byte[] joinBytes(byte[] first, byte[] second) {
-        return new ByteWriter(first.length + second.length)
-                .writeRaw(first)
-                .writeRaw(second)
-                .toByteArray();
+    private boolean isNearAnyEdit(Delta entry, int maxDistance) {
+        int start = Math.max(0, entry.getStartIndex() - maxDistance);
+        int end = entry.getBaseLength() + maxDistance;
+        for (Edit edit : edits) {
+            if (edit.delta.getStartIndex() <= end && start <= edit.delta.getBaseLength()) {
+                return true;
+            }
+            start = edit.delta.transformPosition(start, true);
+            end = edit.delta.transformPosition(end, false);
+        }
+        return false;
+    }
+
+    /** Returns the original of all edits, which apply to version {@code seq}, or nothing if it exceeds the limit. */
+    private byte[] encodeOriginal(long seq) {
+        int maxOutlineBytes = DeclaredEdit.MAX_OUTLINE_BYTES / edits.size();
+        List<Original.Edit> outlines = edits.stream()
+                .map(edit ->
+                        new Original.Edit(edit.continuation, DeclaredEdit.encodeOutline(edit.delta, maxOutlineBytes)))
+                .toList();
+        byte[] encoded = new Original(seq, edits.get(0).clientSeq, outlines).toBytes();
+        return encoded.length > Limits.MAX_ORIGINALS_BYTES ? NO_BYTES : Originals.appendLineFormatRequest(encoded);
     }
 
     /** Leaves half of each limit, because transformation can split components. */

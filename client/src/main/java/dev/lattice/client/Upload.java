@@ -98,6 +98,12 @@ final class Upload {
 
     private ClientMessage.Submit createSubmit(long attempt, byte[] delta) {
         return new ClientMessage.Submit(
-                edit.clientSeq(), edit.baseSeq(), attempt, delta, edit.continuation(), edit.originalsBytes());
+                edit.clientSeq(),
+                edit.baseSeq(),
+                attempt,
+                delta,
+                edit.continuation(),
+                edit.originalsBytes(),
+                edit.declarationBytes());
     }
 }

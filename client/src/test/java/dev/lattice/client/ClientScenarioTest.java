@@ -8,6 +8,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
@@ -117,7 +118,7 @@ class ClientScenarioTest {
                             submit.clientSeq(),
                             submit.baseSeq(),
                             submit.attempt() - submits.get(0).attempt(),
-                            DeltaCodec.decode(submit.delta()),
+                            DeltaCodec.readDelta(new ByteReader(submit.delta())),
                             submit.continuation()))
                     .isEqualTo(expected.valueStream()
                             .map(submit -> new Submission(

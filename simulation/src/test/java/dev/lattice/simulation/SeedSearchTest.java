@@ -33,7 +33,6 @@ class SeedSearchTest {
                         "client.download.part",
                         "client.edit.composed",
                         "client.edit.continuation",
-                        "client.edit.empty",
                         "client.edit.pipelined",
                         "client.rejection",
                         "cluster.converted",

@@ -217,14 +217,6 @@ public final class SharedDocument implements AutoCloseable {
             }
         }
 
-        /** {@link #waitUntilSaved} must wait for it, or a freeze or a close could precede the conflict check. */
-        @Override
-        public void onEmptyEdit(long clientSeq) {
-            pendingSaves.add(new PendingSave(clientSeq, new CompletableFuture<>()));
-            // The copy is in the middle of an entry, so its state is not published.
-            callListener(() -> listener.onEmptyEdit(clientSeq));
-        }
-
         @Override
         public void onCurrent() {
             forwardEvent(listener::onCurrent);

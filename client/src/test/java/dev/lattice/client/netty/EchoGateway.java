@@ -43,9 +43,6 @@ final class EchoGateway implements AutoCloseable {
     static final String REJECTED_TEXT = "rejected";
     static final String DISCONNECT_TEXT = "disconnect";
 
-    /** Another user's entry overtakes an edit with this text, whose first connection is closed. */
-    static final String OVERTAKEN_TEXT = "overtaken";
-
     /** Each is the body of a response with status 400 to one handshake. */
     final Queue<String> handshakeRefusals = new ConcurrentLinkedQueue<>();
 
@@ -121,19 +118,15 @@ final class EchoGateway implements AutoCloseable {
     }
 
     private void handleSubmit(Channel channel, ClientMessage.Submit submit) {
-        String text = DeltaCodec.decode(submit.delta()).getInsertedText();
+        Delta delta = DeltaCodec.readDelta(new ByteReader(submit.delta()));
+        String text = delta.getInsertedText();
         if (text.equals(REJECTED_TEXT)) {
             sendMessage(channel, new ServerMessage.Rejected("document_frozen", "", clientId, lastClientSeq, seq));
         } else if (text.equals(DISCONNECT_TEXT) && !hasDisconnected) {
             hasDisconnected = true;
             channel.close();
-        } else if (text.equals(OVERTAKEN_TEXT) && !hasDisconnected) {
-            hasDisconnected = true;
-            var entry = new Entry("bob", "remote", 1, 0, DeltaCodec.encode(Delta.EMPTY));
-            sendMessage(channel, new ServerMessage.Edits(++seq, List.of(entry.toBytes())));
-            channel.close();
         } else if (submit.clientSeq() == lastClientSeq + 1) {
-            var entry = new Entry("alice", clientId, ++lastClientSeq, 0, submit.delta());
+            var entry = new Entry("alice", clientId, ++lastClientSeq, 0, DeltaCodec.encode(delta));
             sendMessage(channel, new ServerMessage.Edits(++seq, List.of(entry.toBytes())));
         }
     }

@@ -123,22 +123,6 @@ class LatticeClientTest {
     }
 
     @Test
-    void listenerLearnsOfAnEmptyEdit() throws Exception {
-        var emptyClientSeq = new CompletableFuture<Long>();
-        var listener = new DocumentListener() {
-            @Override
-            public void onEmptyEdit(long clientSeq) {
-                emptyClientSeq.complete(clientSeq);
-            }
-        };
-
-        appendText(client.openDocument("deal-42", listener).get(), EchoGateway.OVERTAKEN_TEXT)
-                .get();
-
-        assertThat(emptyClientSeq).isCompletedWithValue(2L);
-    }
-
-    @Test
     void opensAlthoughTheFirstCallOfTheSupplierNeverReturns() throws Exception {
         var blockedToken = new CompletableFuture<String>();
         var isFirstCall = new AtomicBoolean(true);

@@ -54,8 +54,12 @@ final class LogChecker {
                 prefix.authorDigest() + Digests.digestAuthor(seq, entry.user()));
         prefixes.replace(seq, prefix);
         if (!history.typists().isEmpty()) {
-            TypingRecord typist = typistsByUser.get(entry.user());
+            boolean isRepair = TypingRecord.isRepair(entry.clientId());
+            TypingRecord typist = isRepair ? null : typistsByUser.get(entry.user());
             Delta delta = DeltaCodec.decode(entry.delta());
+            if (isRepair && delta.getInsertedLength() + delta.getFormattedLength() > 0) {
+                addViolation(Check.TEXT, describeEntry(seq, entry) + " is a repair that inserts or formats text");
+            }
             if (typist != null && delta.isEmpty() && typist.isHiddenEdit(seq)) {
                 hiddenSeqsByUser
                         .computeIfAbsent(entry.user(), unused -> new ArrayList<>())

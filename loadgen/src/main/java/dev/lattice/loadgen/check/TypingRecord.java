@@ -51,6 +51,11 @@ public final class TypingRecord {
         return MARKER;
     }
 
+    /** The owner logs a repair under the user whose second copy of a text it deletes. Nobody typed it. */
+    public static boolean isRepair(String clientId) {
+        return clientId.startsWith("repair:");
+    }
+
     /** Returns a unique text, which the typist must insert and nobody may delete or split. */
     public String createMarker() {
         String marker = "⟦" + user + "." + markers.size() + "⟧";
@@ -65,7 +70,6 @@ public final class TypingRecord {
      */
     public synchronized void submitKeystroke(LongSupplier submit, Edit keystroke) {
         long clientSeq = submit.getAsLong();
-        addEmptyEditsThrough(clientSeq - 1);
         if (clientSeq == edits.size() + 1) {
             edits.add(keystroke);
         } else if (clientSeq == edits.size()) {
@@ -76,22 +80,9 @@ public final class TypingRecord {
         }
     }
 
-    /** Records an edit that the client added by itself, without a keystroke. */
-    public synchronized void addEmptyEdit() {
-        edits.add(new Edit(new long[0], "", "", 0));
-    }
-
     /** Records that the oldest unacknowledged edit was given {@code seq}. */
     public synchronized void addAcknowledgement(long seq) {
         acknowledgedSeqs.addLong(seq);
-        addEmptyEditsThrough(acknowledgedSeqs.size());
-    }
-
-    /** A client may send an empty edit that nobody typed, to carry the original of late edits. */
-    private void addEmptyEditsThrough(long clientSeq) {
-        while (edits.size() < clientSeq) {
-            edits.add(new Edit(new long[0], "", "", 0));
-        }
     }
 
     /** Records an edit of the SDK, whose keystrokes are known only once it is saved. */

@@ -45,7 +45,8 @@ final class DeliveryTimer {
     void recordEntry(ReceivedEntry entry, long elapsedNanos, LatencyTimeline timeline) {
         int index = (int) entry.getSeq() & (cachedSeqs.length - 1);
         if (cachedSeqs[index] != entry.getSeq()) {
-            TypingRecord typist = document.findTypist(entry.getUser());
+            TypingRecord typist =
+                    TypingRecord.isRepair(entry.getClientId()) ? null : document.findTypist(entry.getUser());
             long[] keystrokes = typist == null ? NO_KEYSTROKES : typist.getScheduledNanos(entry.getClientSeq());
             if (typist != null && keystrokes.length == 0) {
                 recordEntry(typist.getUser(), entry.getSeq(), elapsedNanos, timeline);

@@ -53,11 +53,6 @@ final class Typist extends SimulatedClient {
         }
     }
 
-    @Override
-    public void onEmptyEdit(long clientSeq) {
-        keyboard.record.addEmptyEdit();
-    }
-
     private void typeDueKeys() {
         keyboard.consumeDueKeystrokes(loop.getElapsedNanos(), this::typeKey);
         if (!isStopped()) {

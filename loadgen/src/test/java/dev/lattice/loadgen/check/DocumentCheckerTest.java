@@ -96,29 +96,34 @@ class DocumentCheckerTest {
     @Test
     void acceptsEntriesThatNobodyTypedOnlyIfTheyAreEmpty() {
         for (Delta untyped : List.of(Delta.EMPTY, Delta.insertAt(0, "#"))) {
-            for (boolean isSdk : List.of(false, true)) {
-                var history = new EditingSession(1, 0);
-                TypingRecord typist = history.typists.get(0);
-                Delta typed = Delta.insertAt(0, "a");
-                var keystroke = new TypingRecord.Edit(new long[1], "a", "", 1);
-                for (Delta delta : List.of(untyped, typed)) {
-                    history.document.applyAccepted(delta);
-                    history.log.add(new Entry(typist.getUser(), "", history.log.size(), 0, DeltaCodec.encode(delta)));
-                }
-                history.clients.clear();
-                if (isSdk) {
-                    typist.addSavedEdit(keystroke, 3);
-                    var stream = new StreamRecord(1);
-                    stream.addAuthor(3, typist.getUser());
-                    history.clients.add(
-                            new ClientHistory(typist.getUser(), List.of(stream), true, OptionalLong.empty()));
-                } else {
-                    typist.submitKeystroke(() -> 2, keystroke);
-                    List.of(2, 3).forEach(typist::addAcknowledgement);
-                }
-
-                assertThat(history.findFailedChecks().isEmpty()).isEqualTo(untyped.isEmpty());
+            var history = new EditingSession(1, 0);
+            TypingRecord typist = history.typists.get(0);
+            for (Delta delta : List.of(untyped, Delta.insertAt(0, "a"))) {
+                history.document.applyAccepted(delta);
+                history.log.add(new Entry(typist.getUser(), "", history.log.size(), 0, DeltaCodec.encode(delta)));
             }
+            typist.addSavedEdit(new TypingRecord.Edit(new long[1], "a", "", 1), 3);
+            var stream = new StreamRecord(1);
+            stream.addAuthor(3, typist.getUser());
+            history.clients.clear();
+            history.clients.add(new ClientHistory(typist.getUser(), List.of(stream), true, OptionalLong.empty()));
+
+            assertThat(history.findFailedChecks().isEmpty()).isEqualTo(untyped.isEmpty());
+        }
+    }
+
+    @Test
+    void acceptsRepairUnderTypistsNameOnlyIfItDeletes() {
+        for (Delta repair : List.of(Delta.deleteAt(0, 1), Delta.insertAt(0, "#"))) {
+            var history = new EditingSession(1, 0);
+            Delta copies = Delta.insertAt(0, "55");
+            List.of(copies, repair).forEach(history.document::applyAccepted);
+            history.log.add(new Entry("script", "choice", 1, 0, DeltaCodec.encode(copies)));
+            history.log.add(new Entry(history.typists.get(0).getUser(), "repair:1", 1, 0, DeltaCodec.encode(repair)));
+            history.clients.clear();
+
+            assertThat(history.findFailedChecks())
+                    .isEqualTo(repair.getInsertedLength() == 0 ? Set.of() : Set.of(Check.TEXT));
         }
     }
 

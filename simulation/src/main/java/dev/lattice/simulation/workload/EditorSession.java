@@ -12,7 +12,6 @@ import dev.lattice.ot.Delta;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
-import dev.lattice.simulation.check.EditIntent;
 import dev.lattice.store.ClientKey;
 import java.net.URI;
 import java.time.Duration;
@@ -118,16 +117,6 @@ final class EditorSession implements DocumentListener {
                     pendingEdits.remove().clientSeq());
             history.checkAcknowledgement(editId, appliedSeq);
         }
-    }
-
-    @Override
-    public void onEmptyEdit(long clientSeq) {
-        history.recordSubmission(
-                new EditId(new ClientKey(user, client.getClientId()), clientSeq),
-                new EditIntent("", "", ""),
-                context.getNanoTime());
-        context.countPath("client.edit.empty");
-        pendingEdits.add(new PendingEdit(clientSeq, context.getNanoTime()));
     }
 
     @Override

@@ -1,0 +1,24 @@
+package dev.lattice.client;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.OutlineCodec;
+
+/** An edit as it applied to version {@code screenSeq} and the earlier pending edits. See docs/protocol.md#declarations. */
+record DeclaredEdit(Delta delta, long screenSeq, long seenSeq) {
+    /** Leaves room for the other fields of a declaration or an original. */
+    static final int MAX_OUTLINE_BYTES = Limits.MAX_ORIGINALS_BYTES / 2;
+
+    /** Returns the declaration that belongs beside {@code submitted}. This client names no sources, so it is opaque. */
+    byte[] encodeDeclaration(Delta submitted) {
+        byte[] outline = submitted.equals(delta) ? null : encodeOutline(delta, MAX_OUTLINE_BYTES);
+        return new Declaration(screenSeq, seenSeq, outline, true, false, 0, Declaration.References.NONE).encode();
+    }
+
+    /** Omits the format changes of an outline that exceeds {@code maxBytes}. */
+    static byte[] encodeOutline(Delta delta, int maxBytes) {
+        byte[] outline = OutlineCodec.encode(delta);
+        return outline.length <= maxBytes ? outline : OutlineCodec.encode(OutlineCodec.removeFormatChanges(delta));
+    }
+}
