@@ -92,7 +92,7 @@ paths:
     post:
       operationId: submitEdit
       summary: Saves an edit. A repeated request returns the original seq; another delta under its IDs gets client_seq_reused.
-      description: Fails with seq_mismatch if it chooses a conflict's wording that another edit has saved after baseSeq.
+      description: If two edits choose the same wording of a conflict at once, the server appends an entry that deletes the second copy.
       x-required-role: editor
       requestBody:
         required: true
@@ -110,6 +110,10 @@ paths:
                 resumeToken:
                   type: string
                   description: The Lattice-Resume-Token of baseSeq or an earlier version. With the generation parameter, it lets the authors of a conflict read its wordings.
+                conflictId:
+                  type: string
+                  pattern: "^[1-9][0-9]{0,17}$"
+                  description: The conflict of which this edit chooses a wording. What remains of its passage is accepted.
       responses:
         "200":
           description: The edit is saved.
@@ -213,7 +217,7 @@ paths:
       - $ref: "#/components/parameters/Generation"
     get:
       operationId: listConflicts
-      summary: Lists the open conflicts, after up to 5 s of waiting for the checks of saved edits.
+      summary: Lists the open conflicts, once the saved edits are checked.
       x-required-role: viewer
       parameters:
         - name: all
@@ -273,9 +277,14 @@ paths:
       summary: Dismisses a conflict permanently. The text does not change.
       x-required-role: editor
       parameters:
+        - name: seq
+          in: query
+          description: The version in which the caller saw the conflict. Later collisions in its passage stay marked.
+          schema: { $ref: "#/components/schemas/Seq" }
         - name: reverted
           in: query
-          description: An edit has reverted the passage. The conflict opens again if its first text returns.
+          deprecated: true
+          description: From the SDK of 0.4.0. It has no effect.
           schema: { type: boolean, default: false }
       responses:
         "200": { description: "The conflict is resolved. The body is `{id}`." }

@@ -140,6 +140,10 @@ final class FakeLog implements ReplicatedLog {
         return entries.size();
     }
 
+    List<LogRecord> listRecords() {
+        return entries.stream().map(entry -> LogRecord.decode(entry.payload())).toList();
+    }
+
     int getUncommittedCount() {
         return entries.size() - commitIndex;
     }

@@ -53,6 +53,7 @@ final class ChangeTracker {
 
     private static boolean isAlike(OpenConflict first, OpenConflict second) {
         return first.end() - first.start() == second.end() - second.start()
+                && first.lastSeq() == second.lastSeq()
                 && first.users().equals(second.users())
                 && first.wordings().size() == second.wordings().size()
                 && IntStream.range(0, first.wordings().size())

@@ -209,7 +209,7 @@ final class ConflictWorker implements DocumentLog.Listener {
                 };
             };
             return batch.findCostlyUser()
-                    .<Runnable>map(user -> () -> runTask(user, TaskClass.HISTORY, check))
+                    .<Runnable>map(user -> () -> runTask(user, TaskClass.CONTENT, check))
                     .orElseGet(() -> check.apply(reader));
         });
     }

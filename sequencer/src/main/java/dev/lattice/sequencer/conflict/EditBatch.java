@@ -19,10 +19,8 @@ final class EditBatch {
     private static final int MAX_ENTRY_COUNT = 4096;
     private static final int MAX_BYTES = 1 << 20;
 
-    /** In characters that are changed and entries that are replayed: a few milliseconds. */
-    private static final long MAX_SHARED_COST = 16_384;
-
-    private static final int COST_PER_REPLAYED_ENTRY = 4;
+    /** In bytes, changed characters and replayed entries. It exceeds one user's keystrokes in a round. */
+    private static final long MAX_SHARED_COST = 512;
 
     final List<LoggedEdit> edits = new ArrayList<>();
 
@@ -74,7 +72,7 @@ final class EditBatch {
 
     /** Charges {@code user} for {@code cost}, and for a replay from version {@code namedSeq}. */
     void addCost(String user, long cost, long namedSeq) {
-        costsByUser.merge(user, cost + COST_PER_REPLAYED_ENTRY * Math.max(0, cachedSeq - namedSeq), Long::sum);
+        costsByUser.merge(user, cost + Math.max(0, cachedSeq - namedSeq), Long::sum);
         oldestSeq = Math.min(oldestSeq, namedSeq);
     }
 

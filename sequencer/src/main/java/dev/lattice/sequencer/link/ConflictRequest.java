@@ -1,20 +1,28 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.conflict.OpenConflict;
+import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.conflict.ConflictQuery;
 import dev.lattice.sequencer.conflict.MarkEdit;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.store.DocumentReader;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** Marks, dismisses or lists conflicts, or requires that there are none. Each request is safe to repeat. */
 record ConflictRequest(ServiceContext context, DocumentLog document, Responder respond) {
+    /** A mark follows its characters through this many entries, and only its indexes through earlier ones. */
+    private static final int MAX_MARK_AGE_ENTRIES = 4096;
+
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
             ServiceContext context, String documentId, Responder respond, Consumer<ConflictRequest> action) {
@@ -31,7 +39,38 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
             respond.accept(Failures.createPermanent(ErrorCode.FORBIDDEN, "Clients may not store wordings"));
         } else if (conflict.seq() > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(conflict.seq(), document.getCommittedSeq()));
-        } else if (document.isFreezeAppended()) {
+        } else if (conflict.seq() == document.getCommittedSeq()) {
+            addMark(conflict);
+        } else {
+            // As its user's task, a long replay cannot delay the document's other conflicts.
+            long seq = Math.max(conflict.seq(), document.getCommittedSeq() - MAX_MARK_AGE_ENTRIES);
+            document.getTasks()
+                    .readCommitted(
+                            respond.job(),
+                            TaskClass.HISTORY,
+                            reader -> moveMark(reader, conflict, seq),
+                            moved -> moved.ifPresentOrElse(
+                                    this::addMark, () -> respond.accept(new DocumentResponse.Committed(0))),
+                            respond::accept);
+        }
+    }
+
+    /** Returns {@code mark} in version {@code seq}, unless all of its text was deleted by then. Blocks. */
+    private static Optional<Conflict> moveMark(DocumentReader reader, Conflict mark, long seq) {
+        int[] range = {mark.start(), mark.end()};
+        reader.visitEntries(mark.seq(), seq, (entrySeq, entry) -> {
+            Delta delta = DeltaCodec.decode(entry.delta());
+            range[0] = delta.transformPosition(range[0], true);
+            range[1] = delta.transformPosition(range[1], true);
+            return true;
+        });
+        return range[0] == range[1] && mark.start() < mark.end()
+                ? Optional.empty()
+                : Optional.of(new Conflict(mark.id(), seq, range[0], range[1], mark.users(), List.of()));
+    }
+
+    private void addMark(Conflict conflict) {
+        if (document.isFreezeAppended()) {
             // The SDK of release 0.2.0 would repeat its request forever after document_frozen.
             document.awaitCommit(
                     () -> respond.accept(
