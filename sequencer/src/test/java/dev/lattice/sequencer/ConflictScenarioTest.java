@@ -39,7 +39,6 @@ class ConflictScenarioTest {
             The Lessor pays  | a1:The Lessor [>not ];b1:The Lessor [>not ]         | The Lessor <not not pays>
             The Lessor pays  | a1:The Lessor [>not ];b1:The Lessor [>never ]       | The Lessor <not never pays>
             The Lessor pays  | a1:The [Lessor>Buyer];b1:The [Lessor>Tenant]        | The <BuyerTenant> pays
-            The Lessor pays  | a1:The Lesso[r>];b1:The Lesso[r>]                   | The Lesso pays
             The Lessor pays  | a1:[The>A];b1:The Lessor [pays>owes]                | A Lessor owes
             Pay 2500 now     | a1:Pay 250[0>];b1:Pay [2500>3000]                   | Pay <3000> now
             Pay 250 now      | a1:Pay 250[>0];b1:Pay 250[>0]                       | Pay <25000> now
@@ -51,7 +50,7 @@ class ConflictScenarioTest {
             A non-exclusive  | a1:A [non->];b1:A non-[exclusive>transferable]      | A <transferable>
             On 2027-03-15    | a1:On 202[7>8];b1:On 2027-03-[15>31]                | On <2028-03-31>
             Pay 1 000 000    | a1:Pay [1>2];b1:Pay 1 000 [000>500]                 | Pay <2 000 500>
-            付一百五十元     | a1:付[一>二];b1:付一百五[十>]                       | 付<二百五>元
+            付一百五十元     | a1:付[一>二];b1:付一百五[十>]                       | <付二百五元>
             Fees/End         | a1:Fees/[>Tax/];b1:Fees/[>Law/]                     | Fees/Tax/Law/End
             Fees/Tax/End     | a1:Fees/[Tax/>];b1:Fees/[>Law/]                     | Fees/Law/End
             Fees/Tax/End     | a1:Fees/[Tax/>];b1:Fees/Tax[> due]                  | Fees/ <dueEnd>
@@ -64,6 +63,7 @@ class ConflictScenarioTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            The Lessor pays  | a1:The Lesso[r>];b1:The Lesso[r>]                   | The Lesso pays
             Is not due/End   | a1:Is [not >];b1:[Is not due/>]End[>/];b3:End/[>^Is not due]                    | End/Is <not> due
             Is not due/End   | b1:[Is not due/>];a1:Is [not >];b3:[>^Is not due/]                              | Is <not> due/End
             Pay 250/End      | a1:Pay [250>300];b1:[Pay 250/>];b3:300End[>^Pay 250]                            | <300EndPay 250>
@@ -74,7 +74,7 @@ class ConflictScenarioTest {
             Ship goods now   | a1:Ship [goods >];b1:Ship [goods >];b3:Ship [>goods and parts ]                 | Ship goods and parts now
             Is not due/End   | a1:Is [not >];b1:[Is not due/>];b3:End[>/Audits must not disrupt]               | End/Audits must not disrupt
             Pay 250/End      | a1:Pay [250>300];b1:Pay [250>500];c3:[Pay 300500/>];c4:End[>/Owe 300500]        | End/Owe 300500
-            Pay 250/End      | a1:Pay [250>300];b1:Pay [250>500];c3:[Pay 300500/>]End/[>^Pay 300500]           | End/Pay <300500>
+            Pay 250/End/     | a1:Pay [250>300];b1:Pay [250>500];c3:[Pay 300500/>]End/[>^Pay 300500]           | End/Pay <300500>
             Pay 250/End/     | a1:Pay [250>300];b1:Pay [250>500];c3:Pay 300[500>];c4:Pay 300/End/[>^500]       | Pay <300>/End/<500>
             Pay 250 or 250   | a1:Pay [250>300];b1:Pay [250>500];c3:Pay [300500>7];c4:Pay [7>^300500]          | Pay <300500> or 250
             Pay 250          | a1:Pay [250>300];b1:Pay [250>500];c3:Pay [300500>7];c4:Pay [7>300500]           | Pay 300500

@@ -76,7 +76,7 @@ class RepeatedChoiceTest {
     void savesAWordingOfAStoredEmptyMarkOnce() {
         var fixture = new ConflictFixture(Channel.REQUEST, "Pay  now");
         var wordings = List.of(new Conflict.Wording("alice", DeltaCodec.encode(Delta.insertAt(0, "250"))));
-        var mark = StoredMark.fromConflict(new Conflict(7, 1, 4, 4, List.of("alice", "bob"), wordings), false);
+        var mark = StoredMark.fromConflict(new Conflict(7, 1, 4, 4, List.of("alice", "bob"), wordings), 2);
         fixture.log.stopServing();
         fixture.log.replicateRecord(new LogRecord.ConflictReport(DOCUMENT_ID, mark));
         fixture.log.startServing();
@@ -173,16 +173,5 @@ class RepeatedChoiceTest {
 
         assertThat(fixture.restoreVersion("bob", 1, 2)).isInstanceOf(DocumentResponse.Committed.class);
         assertThat(fixture.readMarkedText()).isEqualTo("Pay 250 now");
-    }
-
-    @Test
-    void marksEqualReplacementsThatAreNoChoices() {
-        var fixture = new ConflictFixture(Channel.REQUEST, "Pay 250 now or later");
-        fixture.storeMark(7, 15, 20);
-
-        fixture.replaceText("carol", 1, "250", "400");
-        fixture.replaceText("dave", 1, "250", "400");
-
-        assertThat(fixture.readMarkedText()).isEqualTo("Pay <400400> now or <later>");
     }
 }

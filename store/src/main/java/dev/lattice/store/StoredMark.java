@@ -15,13 +15,30 @@ import java.util.List;
 public record StoredMark(Conflict conflict, boolean isRestricted, boolean isOpen, byte[] remainder)
         implements Encodable {
     /** How many of the conflict's users, from the first, get its wordings unless the mark has another count. */
-    public static final int DEFAULT_READER_COUNT = 2;
+    private static final int DEFAULT_READER_COUNT = 2;
 
     private static final int TEXT_COUNT = 2;
 
-    /** Returns an open mark. An owner of an earlier release reads the texts that it lacks from the document. */
-    public static StoredMark fromConflict(Conflict conflict, boolean isRestricted) {
-        return new StoredMark(conflict, isRestricted, true, new byte[TEXT_COUNT]);
+    /**
+     * Returns an open mark, whose wordings the first {@code readerCount} users may read. An owner of an earlier release reads the texts
+     * that it lacks from the document. A count of 1, or above the default, needs feature level 4.
+     */
+    public static StoredMark fromConflict(Conflict conflict, int readerCount) {
+        var remainder = new ByteWriter().writeRaw(new byte[TEXT_COUNT]);
+        if (readerCount != 0
+                && readerCount
+                        != Math.min(DEFAULT_READER_COUNT, conflict.users().size())) {
+            long seq = conflict.seq();
+            // The details of release 0.4.0 for a mark that has no flag, no cut and no history before its version.
+            remainder
+                    .writeVarint(readerCount)
+                    .writeRaw(new byte[2])
+                    .writeVarint(seq)
+                    .writeBoolean(false);
+            remainder.writeVarint(seq).writeVarint(seq).writeVarint(seq - 1).writeRaw(new byte[4]);
+        }
+        return new StoredMark(
+                conflict, readerCount == 0 && !conflict.wordings().isEmpty(), true, remainder.toByteArray());
     }
 
     static StoredMark readFrom(ByteReader reader) {

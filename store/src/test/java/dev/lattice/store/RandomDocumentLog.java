@@ -149,7 +149,7 @@ final class RandomDocumentLog {
             case 1 -> new LogRecord.VersionName(documentId, versionSeq, id == 1 ? "" : "Draft " + id);
             case 2 ->
                 new LogRecord.ConflictReport(
-                        documentId, StoredMark.fromConflict(new Conflict(id, seq, 0, 1, List.of(), List.of()), false));
+                        documentId, StoredMark.fromConflict(new Conflict(id, seq, 0, 1, List.of(), List.of()), 0));
             case 3 ->
                 id == 1
                         ? new LogRecord.DisputeCheckpoint(documentId, new byte[] {(byte) seq})

@@ -3,7 +3,6 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.conflict.ConflictDetector;
 import dev.lattice.conflict.EditLog;
 import dev.lattice.conflict.OpenConflict;
-import dev.lattice.ot.Delta;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.store.ConflictReader;
 import dev.lattice.store.ConflictState;
@@ -49,8 +48,7 @@ public final class ConflictChecker {
             List<OpenConflict> conflicts,
             Set<Long> changedIds,
             List<LogRecord> records,
-            @Nullable Delta repair,
-            String repairUser,
+            ConflictDetector.@Nullable Repair repair,
             boolean isStored,
             long heapBytes) {}
 
@@ -72,8 +70,9 @@ public final class ConflictChecker {
         ConflictReader stored = reader.getConflicts();
         Optional<byte[]> checkpoint = storage.loadCheckpoint(stored);
         EditLog log = new StoredEditLog(reader, round.versions(), List.of());
+        long seq = findLastCheckedSeq(reader, round);
         if (checkpoint.isPresent() && checkpoint.get().length > 0) {
-            detector = ConflictDetector.restore(log, checkpoint.get());
+            detector = ConflictDetector.restore(log, checkpoint.get(), seq);
             // A failover can keep a checkpoint without the completions that follow it.
             stored.visitPendingChecks(
                     round.state().checkedSeq(), detector.getSeq(), check -> checkedSeqs.add(check.seq()));
@@ -81,7 +80,6 @@ public final class ConflictChecker {
             if (checkpoint.isEmpty()) {
                 unaddedMarks.addAll(storage.loadMarks(stored));
             }
-            long seq = findLastCheckedSeq(reader, round);
             detector = ConflictDetector.create(
                     log,
                     unaddedMarks.isEmpty()
@@ -161,6 +159,7 @@ public final class ConflictChecker {
                 detector.dismissConflict(dismissal.conflictId(), dismissal.marksSeq());
             } else if (edit instanceof MarkEdit.Addition addition && isNewId) {
                 detector.addMark(log, addition.mark(), Set.of());
+                storage.recordAddition();
             }
         }
         List<OpenConflict> conflicts = detector.listConflicts();
@@ -168,21 +167,15 @@ public final class ConflictChecker {
         changedIds.forEach(storage::recordChange);
         ConflictDetector.Repair repair = detector.createRepair();
 
-        // The first conflict sets the flag for which a client that opens the document lists them.
-        boolean storesState =
-                round.storesState() || (detector.hasDisputes() && !round.state().hasHadConflicts());
+        // A new owner repairs only unchecked entries. The first conflict sets the flag for which clients list them.
+        boolean storesState = repair == null
+                && (round.storesState()
+                        || (detector.hasDisputes() && !round.state().hasHadConflicts()));
         boolean isStored =
                 storesState || !(storage.isOutdated(detector) || round.state().hasPendingCheck());
         List<LogRecord> records = storesState ? createRecords(reader.getConflicts(), round) : List.of();
         return new Result(
-                detector.getSeq(),
-                conflicts,
-                changedIds,
-                records,
-                repair == null ? null : repair.delta(),
-                repair == null ? "" : repair.user(),
-                isStored,
-                detector.estimateHeapBytes());
+                detector.getSeq(), conflicts, changedIds, records, repair, isStored, detector.estimateHeapBytes());
     }
 
     private List<LogRecord> createRecords(ConflictReader stored, Round round) {

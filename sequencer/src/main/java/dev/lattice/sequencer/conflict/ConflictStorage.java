@@ -40,6 +40,7 @@ final class ConflictStorage {
     /** The IDs that requests have used, and whose removal is not logged yet. */
     private final Set<Long> usedIds = new LinkedHashSet<>();
 
+    private boolean hasAddition;
     private boolean hasCheckpoint;
     private boolean hasStoredDisputes;
     private long storedSeq;
@@ -68,7 +69,7 @@ final class ConflictStorage {
                 marks.add(
                         wordingBytes[0] <= MAX_LOADED_WORDING_BYTES
                                 ? mark
-                                : StoredMark.fromConflict(conflict.withoutWordings(), true));
+                                : StoredMark.fromConflict(conflict.withoutWordings(), 0));
                 storedIds.put(conflict.id(), conflict.id());
             }
             return true;
@@ -84,6 +85,11 @@ final class ConflictStorage {
         storedRevision = detector.getRevision();
     }
 
+    /** A gateway sends a mark only from feature level 3, of which it may learn first. */
+    void recordAddition() {
+        hasAddition = true;
+    }
+
     void recordChange(long conflictId) {
         changedIds.add(conflictId);
     }
@@ -97,7 +103,7 @@ final class ConflictStorage {
     boolean isOutdated(ConflictDetector detector) {
         return detector.getRevision() != storedRevision
                 || !changedIds.isEmpty()
-                || (hasStoredDisputes && detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT);
+                || (detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT && detector.hasConflicts());
     }
 
     /** Returns records of which a failover may keep any prefix. The caller must log all, or discard this object. Blocks. */
@@ -112,8 +118,8 @@ final class ConflictStorage {
                 storedIds.clear();
                 storedSeq = detector.getSeq();
             }
-        } else if (Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel)) {
-            addMarkRecords(stored, detector, records);
+        } else if (hasAddition || Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel)) {
+            addMarkRecords(stored, detector, featureLevel, records);
         } else {
             storedSeq = detector.getSeq();
         }
@@ -124,7 +130,8 @@ final class ConflictStorage {
         return records;
     }
 
-    private void addMarkRecords(ConflictReader stored, ConflictDetector detector, List<LogRecord> records) {
+    private void addMarkRecords(
+            ConflictReader stored, ConflictDetector detector, int featureLevel, List<LogRecord> records) {
         boolean storesAll = detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT;
         Map<Long, Long> endedIds = new HashMap<>(storedIds);
         storedIds.clear();
@@ -134,7 +141,7 @@ final class ConflictStorage {
             storedIds.put(conflict.id(), id);
             usedIds.remove(id);
             if (previousId == null || storesAll || changedIds.contains(conflict.id())) {
-                records.add(new LogRecord.ConflictReport(documentId, createMark(conflict, id)));
+                records.add(new LogRecord.ConflictReport(documentId, createMark(conflict, id, featureLevel)));
             }
         }
         usedIds.addAll(endedIds.values());
@@ -151,14 +158,16 @@ final class ConflictStorage {
         return id;
     }
 
-    private static StoredMark createMark(OpenConflict conflict, long id) {
-        List<String> readers =
-                conflict.users().stream().limit(StoredMark.DEFAULT_READER_COUNT).toList();
-        boolean isRestricted = conflict.wordings().stream()
-                .anyMatch(wording -> !wording.readers().containsAll(readers));
+    private static StoredMark createMark(OpenConflict conflict, long id, int featureLevel) {
+        int readerCount = conflict.wordings().isEmpty() || !Feature.MARK_DETAILS.isEnabledAt(featureLevel)
+                ? 0
+                : (int) conflict.users().stream()
+                        .takeWhile(user -> conflict.wordings().stream()
+                                .allMatch(wording -> wording.readers().contains(user)))
+                        .count();
         List<Conflict.Wording> wordings = conflict.toConflict("", true).wordings();
         return StoredMark.fromConflict(
                 new Conflict(id, conflict.seq(), conflict.start(), conflict.end(), conflict.users(), wordings),
-                isRestricted);
+                readerCount);
     }
 }

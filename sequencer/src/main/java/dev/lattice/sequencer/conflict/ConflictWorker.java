@@ -257,13 +257,13 @@ final class ConflictWorker implements DocumentLog.Listener {
         }
         setResult(result);
         announcer.addChanges(result.changedIds());
-        if (result.repair() != null && !document.isFreezeAppended()) {
+        if (result.repair() != null) {
             // The copies are marked until the repair is checked, and nobody needs to see that.
             runningQueries =
                     runningQueries.stream().map(ConflictQuery::withoutEdit).toList();
             document.releaseEdits();
             new RepairSubmitter(workers.activeDocuments, document, this::continueRound)
-                    .submitRepair(result.repairUser(), result.seq(), result.repair());
+                    .submitRepair(result.seq(), result.repair());
             return;
         }
         lastRoundNanos = loop.getNanoTime();

@@ -1,7 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.conflict.ConflictDetector;
-import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -16,8 +15,12 @@ import dev.lattice.store.ClientRecord;
 record RepairSubmitter(ActiveDocuments activeDocuments, DocumentLog document, Runnable onFinished)
         implements Submission.Listener {
     /** The edit is checked like any other, so an entry after {@code baseSeq} that changes either copy is marked. */
-    void submitRepair(String user, long baseSeq, Delta repair) {
-        var client = new ClientKey(user, ConflictDetector.REPAIR_CLIENT_PREFIX + baseSeq);
+    void submitRepair(long baseSeq, ConflictDetector.Repair repair) {
+        if (document.isFreezeAppended()) {
+            onFinished.run();
+            return;
+        }
+        var client = new ClientKey(repair.user(), ConflictDetector.REPAIR_CLIENT_PREFIX + baseSeq);
         byte[] declaration = Declaration.createPlain(baseSeq, baseSeq, null).encode();
         activeDocuments.submitEdit(
                 document,
@@ -25,7 +28,7 @@ record RepairSubmitter(ActiveDocuments activeDocuments, DocumentLog document, Ru
                         client,
                         1,
                         baseSeq,
-                        DeltaCodec.encode(repair),
+                        DeltaCodec.encode(repair.delta()),
                         false,
                         false,
                         Originals.NONE,

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.conflict.ConflictDetector;
 import dev.lattice.ot.Delta;
 import dev.lattice.store.ClientKey;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentChanges {
     /** A change touches a word on each side, so two that share a character are at most this far apart. */
-    static final int NEAR_DISTANCE = 2 * 64 + 2;
+    static final int NEAR_DISTANCE = 2 * ConflictDetector.MAX_WORD_LENGTH + 2;
 
     private static final int MAX_RANGE_COUNT = 32;
 
