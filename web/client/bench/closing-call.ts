@@ -66,7 +66,7 @@ export class ClosingCall {
     }
     const { user, clientId, error } = document;
     if (error !== null) throw error;
-    // An empty edit may follow, which carries the first one's original.
+    // An empty edit may follow, which marks a line format.
     do {
       const delta = this.#logEdit(0, document.getPendingEdits()[0] ?? new Delta());
       receiveEntries([{ user, clientId, clientSeq: ++this.#ownClientSeq, delta }]);

@@ -132,7 +132,11 @@ export class RecordWriter {
     if (pendingEdits.length === 0 && rejections.length === 0) return null;
     return {
       // Below feature level 5, the cluster may be rolled back, and its SDK must then recover the record.
-      formatVersion: this.#state.sendsDeclarations ? 4 : 3,
+      formatVersion: this.#state.sendsDeclarations
+        ? 4
+        : pendingEdits.some(({ originals }) => originals.length > 0)
+          ? 3
+          : 2,
       revision: ++this.#revision,
       user,
       clientId,

@@ -5,9 +5,9 @@ import { FakeCluster, insertAt } from "./fake-cluster.js";
 
 export const SETTLE_MILLIS = 4000;
 
-export async function openPair(text: string | Delta, latencyMillis = 75) {
+export async function openPair(text: string | Delta, latencyMillis = 75, featureLevel = 5) {
   const cluster = new FakeCluster(text);
-  cluster.latencyMillis = latencyMillis;
+  Object.assign(cluster, { latencyMillis, featureLevel });
   return { cluster, alice: await cluster.openDocument(), bob: await cluster.openDocument({ user: "bob" }) };
 }
 

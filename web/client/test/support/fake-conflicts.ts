@@ -2,7 +2,6 @@ import { LatticeError } from "../../src/errors.js";
 import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import type { RequestOptions } from "../../src/types.js";
 import type { FakeCluster } from "./fake-cluster.js";
-import { getDeltaText } from "./fake-log.js";
 
 const MARKS = 41;
 
@@ -49,16 +48,6 @@ export class FakeConflicts {
         .writeVarint(0);
     }
     for (const connection of this.cluster.connections) connection.sendMessage(MARKS, fields);
-  }
-
-  /** Returns the current text of each distinct marked passage, without those inside another, which the owner joins. */
-  listMarkedTexts(): string[] {
-    const content = this.cluster.log.getContent();
-    const marks = this.#listConflicts();
-    const outermost = marks.filter(({ start, end }) =>
-      marks.every((other) => start < other.start || other.end < end || other.end - other.start === end - start),
-    );
-    return [...new Set(outermost.map(({ start, end }) => getDeltaText(content.slice(start, end))))];
   }
 
   #listConflicts() {

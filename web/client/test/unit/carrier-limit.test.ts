@@ -9,6 +9,7 @@ it.for([
   { remoteChange: "[Title|Heading]", expectedCount: 8 },
 ])("with eight pending carriers, $remoteChange leaves $expectedCount", async ({ remoteChange, expectedCount }) => {
   const cluster = new FakeCluster(`Title\n${"word ".repeat(100)}\nPay 250.\n`);
+  cluster.featureLevel = 4;
   const alice = await cluster.openDocument();
   cluster.ignoresSubmissions = true;
   for (let count = 0; count < 12; count++) {

@@ -1,8 +1,14 @@
-// The SDK's side of the protocol. test/cluster/conflicts.test.ts has the conflicts that the owner finds.
-import { describe, expect, it, vi } from "vitest";
+// The SDK's side of the protocol. test/cluster/simulated has the conflicts that the owner finds.
+import { describe, expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
-import { Deferred } from "../../src/util/deferred.js";
-import { applyChange, describeConflicts, openPair, SETTLE_MILLIS, typeKeys } from "../support/conflict-pairs.js";
+import {
+  applyChange,
+  describeConflicts,
+  openPair,
+  parseEdit,
+  SETTLE_MILLIS,
+  typeKeys,
+} from "../support/conflict-pairs.js";
 import { advanceTime, FakeCluster, insertAt, recordEvents, useFakeTimers } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
 
@@ -17,8 +23,8 @@ function listOriginals({ submissions }: FakeCluster) {
   return submissions.flatMap(({ clientSeq, originals }) => (originals ? { clientSeq, bytes: [...originals] } : []));
 }
 
-async function openConflict() {
-  const pair = await openPair("Pay 300500 now.\n");
+async function openConflict(featureLevel = 5) {
+  const pair = await openPair("Pay 300500 now.\n", 75, featureLevel);
   const wordings = Object.entries({ alice: "500", bob: "300" }).map(([user, insert]) => ({
     user,
     content: { ops: [{ insert }] },
@@ -30,32 +36,9 @@ async function openConflict() {
   return { ...pair, carol, mark };
 }
 
-/** Another user's choice of `otherText` is logged first, and the tab closes before it receives that entry. */
-async function closeTabWithChoice(otherText: string, isSent: boolean, laterEdit?: Delta) {
-  const { cluster } = await openConflict();
-  const store = new MemoryStore();
-  const tab = await cluster.openDocument({ user: "alice", store });
-  cluster.conflicts.setMark("7", cluster.conflicts.marks.get("7")!);
-  await advanceTime(SETTLE_MILLIS);
-  cluster.latencyMillis = 500;
-  if (!isSent) tab.disconnect();
-  tab.resolveConflict("7", 0);
-  await advanceTime(400);
-  cluster.appendRemoteEdit(insertAt(4, otherText).delete(6));
-  await advanceTime(200);
-  if (laterEdit !== undefined) {
-    tab.disconnect();
-    void tab.submit(laterEdit);
-  }
-  tab.close();
-  cluster.latencyMillis = 10;
-  expect(cluster.log.getText()).toBe(`Pay ${otherText}${isSent ? "500" : ""} now.\n`);
-  return { cluster, store };
-}
-
-describe("the original of an edit", () => {
+describe("at feature level 4, the original of an edit", () => {
   it("travels with it if it was typed offline", async () => {
-    const { cluster, alice, bob } = await openPair("Pay 250.\n");
+    const { cluster, alice, bob } = await openPair("Pay 250.\n", 75, 4);
     alice.disconnect();
     await Promise.all([typeKeys(alice, 7, "<<<500"), advanceTime(SETTLE_MILLIS)]);
     applyChange(bob, "[250|300]");
@@ -75,7 +58,7 @@ describe("the original of an edit", () => {
   ])(
     "follows in an empty edit only if it was pending for over 2 s, at $latencyMillis ms each way",
     async ({ latencyMillis, expected }) => {
-      const { cluster, alice } = await openPair("Pay 250.\n");
+      const { cluster, alice } = await openPair("Pay 250.\n", 75, 4);
       cluster.latencyMillis = latencyMillis;
       applyChange(alice, "[250|500]");
       cluster.appendRemoteEdit(insertAt(0, "So "));
@@ -88,6 +71,7 @@ describe("the original of an edit", () => {
 
   it.for([false, true])("is reported by the tab that recovers it, with wasTaken=%s", async (wasTaken) => {
     const cluster = new FakeCluster("Pay 250.\n");
+    cluster.featureLevel = 4;
     const store = new MemoryStore();
     const closedTab = await cluster.openDocument({ store });
     closedTab.disconnect();
@@ -111,20 +95,9 @@ describe("the original of an edit", () => {
     ]);
   });
 
-  it.for([
-    { first: "[not |]", second: "[It is not due. |]" },
-    { first: "[It is not due. |]", second: "[not |]" },
-  ])("follows $second at once if $first deleted some of the same text", async ({ first, second }) => {
-    const { cluster, alice, bob } = await openPair("Pay. It is not due. Sign.\n");
-    applyChange(alice, first);
-    applyChange(bob, second);
-    await advanceTime(1000);
-    expect(listOriginals(cluster)).toHaveLength(1);
-  });
-
   it("is reported although its formats exceed 4 MiB", async () => {
     const linkCount = 750;
-    const { cluster, alice, bob } = await openPair(`Pay 250${" x".repeat(linkCount)}\n`);
+    const { cluster, alice, bob } = await openPair(`Pay 250${" x".repeat(linkCount)}\n`, 75, 4);
     const edit = insertAt(4, "500").delete(3);
     for (let index = 0; index < linkCount; index++) {
       edit.retain(1).retain(1, { link: `https://example.com/${index}/${"契".repeat(2000)}` });
@@ -139,22 +112,9 @@ describe("the original of an edit", () => {
     expect(cluster.submissions.some(({ originals }) => originals?.length)).toBe(true);
   });
 
-  it("travels provisionally with each earlier edit, because the last may never arrive", async () => {
-    const { cluster, alice, bob } = await openPair("Pay 250.\n");
-    cluster.featureLevel = 4;
-    alice.disconnect();
-    applyChange(alice, "[250|500]");
-    void alice.submit(insertAt(0, "So "), { startsEntry: true });
-    applyChange(bob, "[250|300]");
-    await advanceTime(SETTLE_MILLIS);
-    alice.reconnect();
-    await advanceTime(SETTLE_MILLIS);
-    const [first, last] = listOriginals(cluster);
-    expect([first, last!.clientSeq]).toEqual([{ clientSeq: 1, bytes: [0, ...last!.bytes] }, 2]);
-  });
-
   it("is reported by another client ID if the closed tab's edit was logged without it", async () => {
     const cluster = new FakeCluster("Pay 250.\n");
+    cluster.featureLevel = 4;
     const store = new MemoryStore();
     const closedTab = await cluster.openDocument({ store });
     cluster.latencyMillis = 500;
@@ -172,7 +132,7 @@ describe("the original of an edit", () => {
   });
 
   it("is no rejection if only its empty edit is refused", async () => {
-    const { cluster, alice } = await openPair("Pay 250.\n");
+    const { cluster, alice } = await openPair("Pay 250.\n", 75, 4);
     const rejections = recordEvents(alice, "rejected");
     cluster.log.shouldReject = ({ delta }) => delta.ops.length === 0;
     cluster.latencyMillis = 1100;
@@ -217,14 +177,14 @@ describe("a stored conflict", () => {
   it("is hidden by a choice made offline, and shown again by its undo", async () => {
     const { cluster, alice } = await openConflict();
     alice.disconnect();
-    expect(alice.resolveConflict("7", 0)).toEqual(insertAt(4, "500").delete(6));
+    expect(alice.resolveConflict("7", 0)).toEqual(new Delta().retain(4).delete(3));
     await advanceTime(60_000);
     expect(alice.getConflicts()).toEqual([]);
     alice.undo();
     expect(describeConflicts(alice)).toEqual([CONFLICT]);
     alice.reconnect();
     await advanceTime(SETTLE_MILLIS);
-    expect([describeConflicts(alice), cluster.conflicts.requests]).toEqual([[CONFLICT], ["GET", "GET"]]);
+    expect([describeConflicts(alice), cluster.conflicts.requests]).toEqual([[CONFLICT], ["GET", "GET", "GET"]]);
   });
 
   it("is shown again if the owner does not end it after a choice", async () => {
@@ -235,26 +195,34 @@ describe("a stored conflict", () => {
   });
 
   it.for([
-    { bobIndex: 0, expected: ["Pay 500 now.\n", 1] },
-    { bobIndex: 1, expected: ["Pay 500300 now.\n", 2] },
-  ])(
-    "that two users resolve at once, with wordings 0 and $bobIndex, gives $expected",
-    async ({ bobIndex, expected }) => {
-      const { cluster, alice, bob } = await openConflict();
-      alice.resolveConflict("7", 0);
-      bob.resolveConflict("7", bobIndex);
-      await advanceTime(SETTLE_MILLIS);
-      expect([cluster.log.getText(), cluster.conflicts.marks.size]).toEqual(expected);
-    },
-  );
-
-  it.for(["format", "choice"])("has the owner check a format and a concurrent choice, %s first", async (first) => {
-    const { cluster, alice, carol } = await openConflict();
-    if (first === "choice") alice.resolveConflict("7", 0);
-    void carol.submit(new Delta().retain(4).retain(6, { bold: true }));
-    if (first === "format") alice.resolveConflict("7", 0);
+    { text: "300500", wording: "300", change: "300[500|]" },
+    { text: "1015", wording: "15", change: "[10|]15" },
+    { text: "12 or 24 weeks", wording: "12 weeks", change: "12 [or 24 |]" },
+    { text: "1a2b3", wording: "123", change: "1[a|]2[b|]" },
+    { text: "😀😁", wording: "😁", change: "[😀|]" },
+    { text: "bindingin", wording: "invalid", change: "[bindingin|invalid]" },
+  ])("that reads $text becomes $wording by $change", async ({ text, wording, change }) => {
+    const { cluster, alice } = await openPair(`${text}\n`);
+    const wordings = [{ user: "alice", content: { ops: [{ insert: wording }] } }];
+    cluster.conflicts.setMark("7", { seq: 1, start: 0, end: text.length, users: ["alice"], wordings });
     await advanceTime(SETTLE_MILLIS);
-    expect(listOriginals(cluster)).toHaveLength(1);
+    expect(alice.resolveConflict("7", 0)).toEqual(parseEdit(text, change));
+  });
+
+  it("gives one overlap for each other user, at its current range, if it names this user", async () => {
+    const { cluster, alice, bob } = await openPair("Pay 300500 now.\n");
+    const overlaps = [alice, bob].map((copy) => recordEvents(copy, "overlap"));
+    cluster.ignoresSubmissions = true;
+    applyChange(alice, "[|So ]Pay");
+    for (const users of [
+      ["alice", "carol"],
+      ["alice", "carol"],
+      ["alice", "carol", "dave"],
+    ]) {
+      cluster.conflicts.setMark("7", { seq: 1, start: 4, end: 10, users });
+      await advanceTime(200);
+    }
+    expect(overlaps).toEqual([["carol", "dave"].map((user) => ({ user, start: 7, end: 13 })), []]);
   });
 
   it.for([
@@ -292,81 +260,15 @@ describe("a stored conflict", () => {
     expect(alice.getConflicts()).toMatchObject([{ id: "7", text: "Owe 7", wordings: [] }]);
   });
 
-  it("is dismissed with one request, once the server is available", async () => {
-    const { cluster, alice, bob, carol } = await openConflict();
+  it("is dismissed with one request, once the server is available, at feature level 4", async () => {
+    const { cluster, alice, bob, carol } = await openConflict(4);
     cluster.conflicts.isAvailable = false;
     expect([carol.resolveConflict("7"), carol.getConflicts()]).toEqual([null, []]);
     await advanceTime(SETTLE_MILLIS);
     cluster.conflicts.isAvailable = true;
     await advanceTime(SETTLE_MILLIS);
     expect([alice.getConflicts(), bob.getConflicts()]).toEqual([[], []]);
-    expect(cluster.conflicts.requests).toEqual(["GET", "GET", "DELETE"]);
-  });
-
-  it("is dismissed by this copy after a choice at feature level 2", async () => {
-    const { cluster, alice } = await openConflict();
-    cluster.featureLevel = 2;
-    alice.disconnect();
-    void alice.submit(new Delta().retain(4).delete(3));
-    alice.reconnect();
-    await advanceTime(SETTLE_MILLIS);
-    expect([alice.getConflicts(), cluster.conflicts.marks.size]).toEqual([[], 0]);
-  });
-
-  it.for([
-    { otherText: "500", isSent: false, expected: "So Pay 500 now.\n" },
-    { otherText: "300", isSent: false, expected: "So Pay 300500 now.\n" },
-    { otherText: "500", isSent: true, expected: "Pay 500 now.\n" },
-  ])(
-    "gives $expected for a closed tab's choice after $otherText, with isSent=$isSent",
-    async ({ otherText, isSent, expected }) => {
-      const { cluster, store } = await closeTabWithChoice(otherText, isSent);
-      if (!isSent) cluster.appendRemoteEdit(insertAt(0, "So "));
-      await cluster.openDocument({ user: "alice", store });
-      await advanceTime(SETTLE_MILLIS);
-      expect(cluster.log.getText()).toBe(expected);
-    },
-  );
-
-  it("saves a wording once whose tab closed after sending it, if other edits precede the recovery", async () => {
-    const { cluster, store } = await closeTabWithChoice("500", true);
-    cluster.appendRemoteEdit(insertAt(0, "So "));
-    await cluster.openDocument({ user: "alice", store });
-    await advanceTime(SETTLE_MILLIS);
-    expect(cluster.log.getText()).toBe("So Pay 500 now.\n");
-  });
-
-  it("keeps the last copy of a closed tab's wording if a user has deleted the other", async () => {
-    const { cluster, store } = await closeTabWithChoice("500", true);
-    cluster.appendRemoteEdit(new Delta().retain(4).delete(3));
-    await cluster.openDocument({ user: "alice", store });
-    await advanceTime(SETTLE_MILLIS);
-    expect(cluster.log.getText()).toBe("Pay 500 now.\n");
-  });
-
-  it("keeps the last copy of a closed tab's wording if a user has deleted the other after many edits", async () => {
-    const { cluster, store } = await closeTabWithChoice("500", true);
-    for (let count = 0; count < 300; count++) cluster.appendRemoteEdit(insertAt(0, "x"));
-    cluster.appendRemoteEdit(new Delta().retain(304).delete(3));
-    await cluster.openDocument({ user: "alice", store });
-    await advanceTime(SETTLE_MILLIS);
-    expect(cluster.log.getText()).toBe(`${"x".repeat(300)}Pay 500 now.\n`);
-  });
-
-  it("saves a wording once whose tab closed after sending it, with a later edit unsaved", async () => {
-    const { cluster, store } = await closeTabWithChoice("500", true, insertAt(12, "!"));
-    cluster.appendRemoteEdit(insertAt(0, "So "));
-    await cluster.openDocument({ user: "alice", store });
-    await advanceTime(SETTLE_MILLIS);
-    expect(cluster.log.getText()).toBe("So Pay 500 now.!\n");
-  });
-
-  it("keeps the last copy of a closed tab's wording, with a later edit unsaved", async () => {
-    const { cluster, store } = await closeTabWithChoice("500", true, insertAt(12, "!"));
-    cluster.appendRemoteEdit(new Delta().retain(4).delete(3));
-    await cluster.openDocument({ user: "alice", store });
-    await advanceTime(SETTLE_MILLIS);
-    expect(cluster.log.getText()).toBe("Pay 500 now.!\n");
+    expect(cluster.conflicts.requests).toEqual(["GET", "GET", "DELETE", "GET"]);
   });
 
   it("refuses an index without a wording", async () => {
@@ -375,26 +277,23 @@ describe("a stored conflict", () => {
   });
 });
 
-it("a retraction that is queued while its mark is being stored has reverted=true", async () => {
-  const { cluster, alice, bob } = await openPair("Pay 250 now.\n");
-  const handleRequest = vi.spyOn(cluster.conflicts, "handleRequest");
-  for (const [copy, change] of [
-    [alice, "[250|300]"],
-    [bob, "[300|400]"],
-  ] as const) {
-    applyChange(copy, change);
+it.for(["marks", "collisions"])(
+  "the unsent %s in the record of an SDK without declarations are stored",
+  async (field) => {
+    const cluster = new FakeCluster("Pay 24 months.\n");
+    const store = new MemoryStore();
+    const closedTab = await cluster.openDocument({ store });
+    closedTab.disconnect();
+    applyChange(closedTab, "[|24 ]24");
+    closedTab.close();
+    await advanceTime(100);
+    const mark = { id: "7", seq: 1, start: 4, end: 9, user: "bob", users: ["bob"], wordings: [] };
+    Object.assign(store.getStoredEdits()[0]!, { formatVersion: 2, declarations: undefined, [field]: [mark] });
+    cluster.appendRemoteEdit(insertAt(0, "So "));
+    await cluster.openDocument({ store });
     await advanceTime(SETTLE_MILLIS);
-  }
-  const response = new Deferred<void>();
-  handleRequest.mockImplementationOnce(() => response.promise);
-  alice.undo();
-  await advanceTime(4 * cluster.latencyMillis);
-  alice.redo();
-  await advanceTime(4 * cluster.latencyMillis);
-
-  response.resolve();
-  await advanceTime(SETTLE_MILLIS);
-
-  const deletions = handleRequest.mock.calls.filter(([, options]) => options?.method === "DELETE");
-  expect(deletions.map(([path]) => path.endsWith("&reverted=true"))).toEqual([true]);
-});
+    const expected = field === "marks" ? { seq: 1, start: 4, end: 9 } : { seq: 3, start: 7, end: 12 };
+    expect([...cluster.conflicts.marks]).toEqual([["7", { ...expected, users: ["bob"] }]]);
+    expect([cluster.log.getText(), store.getStoredEdits()]).toEqual(["So Pay 24 24 months.\n", []]);
+  },
+);

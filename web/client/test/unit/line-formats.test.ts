@@ -171,53 +171,6 @@ it.for([0, 1])(
   },
 );
 
-it("marks a script's split that moves a concurrent format to another line, and adds no edit", async () => {
-  const { cluster, copies } = await openCopies(createLines(["Fees"], ["End"]), ["alice"]);
-  const script = await cluster.openDocument({ user: "bob" });
-  void copies[0]!.submit(formatNewline(4, H1));
-  await advanceTime(10);
-  void script.submit(insertAt(4, "\nPay"));
-  await advanceTime(SETTLE_MILLIS);
-  expect([script.getConflicts().map(({ text }) => text), cluster.log.seq]).toEqual([["Fees\nPay"], 3]);
-});
-
-it("keeps a format with its text or marks the lines, however two splits are timed around it", async () => {
-  for (let formatMillis = 0; formatMillis < 240; formatMillis += 10) {
-    for (const intervalMillis of [15, 45, 90]) {
-      const { cluster, copies } = await openCopies(createLines(["Fees"]));
-      setTimeout(() => void copies[0]!.submit(formatNewline(4, H1)), formatMillis);
-      for (const [offset, key] of ["\n", "a", "\n", "b"].entries()) {
-        setTimeout(() => void copies[1]!.submit(insertAt(4 + offset, key)), 100 + offset * intervalMillis);
-      }
-      await advanceTime(SETTLE_MILLIS);
-      if (copies[1]!.getConflicts().length === 0) {
-        const expected = createLines(["Fees", H1], ["a"], ["b"]);
-        expect(cluster.log.getContent(), `formatMillis=${formatMillis}, intervalMillis=${intervalMillis}`).toEqual(
-          expected,
-        );
-      }
-      for (const copy of copies) copy.close();
-    }
-  }
-});
-
-it.for([
-  { first: "\nTerm", second: " due", insertsFirst: false, expected: ["\nTerm due"] },
-  { first: " due", second: "\nTerm", insertsFirst: true, expected: ["\nTerm due"] },
-  { first: " due", second: "\nTerm", insertsFirst: false, expected: [] },
-  { first: "\nLaw", second: "\nTerm", insertsFirst: false, expected: [] },
-])(
-  "marks $expected after $first and $second at the end of the last line",
-  async ({ first, second, insertsFirst, expected }) => {
-    const { copies } = await openCopies(createLines(["Fees"]));
-    void copies[0]!.submit(insertAt(4, first));
-    await advanceTime(10);
-    void copies[1]!.submit(insertAt(4, second), { insertsFirst });
-    await advanceTime(SETTLE_MILLIS);
-    expect(copies[1]!.getConflicts().map(({ text }) => text)).toEqual(expected);
-  },
-);
-
 it("converges under random edits, and its change events follow the copy", async () => {
   for (let seed = 0; seed < 20; seed++) {
     const random = new RandomEdits(seed);

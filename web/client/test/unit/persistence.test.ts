@@ -392,6 +392,7 @@ it("never sends the edits of a stopped document that a status listener closes", 
 
 it.for([false, true])("reports an original that a closed tab still held, with isLogged=%s", async (isLogged) => {
   const cluster = new FakeCluster("250\n");
+  cluster.featureLevel = 4;
   const { store, document, crashTab } = await openTab(cluster);
   const connection = cluster.getConnection(document);
   connection.holdsInput = true;

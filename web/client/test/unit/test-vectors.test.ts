@@ -1,8 +1,11 @@
 import { expect, it } from "vitest";
+import { declareEdit, encodeSubmittedDeclaration } from "../../src/declarations/declare-edit.js";
 import type { Op } from "../../src/delta/delta.js";
 import { Edit } from "../../src/delta/edit.js";
 import { prepareEdit } from "../../src/delta/prepare-edit.js";
+import { splitWords } from "../../src/delta/words.js";
 import { ByteReader } from "../../src/protocol/byte-reader.js";
+import type { References } from "../../src/protocol/declaration-codec.js";
 import { encodeEdit, readEdit } from "../../src/protocol/edit-codec.js";
 import { Rope } from "../../src/rope/rope.js";
 import { readVectors } from "../support/test-vectors.js";
@@ -42,6 +45,18 @@ it("encodes and decodes the shared deltas", () => {
     expect(Buffer.from(encodeEdit(Edit.fromOps(ops))).toString("hex")).toBe(hex);
     expect(readEdit(new ByteReader(Buffer.from(hex, "hex"))).toOps()).toEqual(ops);
   }
+});
+
+it("encodes the shared declarations", () => {
+  type Vector = References & { screenSeq: number; seenSeq: number; outline?: Op[]; hex: string };
+  for (const { screenSeq, seenSeq, outline, hex, ...references } of readVectors<Vector>("declarations")) {
+    const declaration = declareEdit(Edit.fromOps(outline ?? []), screenSeq, seenSeq, references);
+    expect(Buffer.from(encodeSubmittedDeclaration(declaration, Edit.fromOps([]))).toString("hex")).toBe(hex);
+  }
+});
+
+it("splits the shared words", () => {
+  for (const { words } of readVectors<{ words: string[] }>("words")) expect(splitWords(words.join(""))).toEqual(words);
 });
 
 it("computes the shared checksums", () => {

@@ -69,6 +69,27 @@ public record ScheduleSettings(
         return pickRealisticSettings(random, Deployment.DEFAULT);
     }
 
+    /** Returns one shard with the production limits, two gateways, and no workload. */
+    static ScheduleSettings createSmallestSettings(int featureLevel) {
+        return new ScheduleSettings(
+                3,
+                2,
+                1,
+                0,
+                0,
+                Duration.ZERO,
+                ClientSettings.MAX_WINDOW_SIZE,
+                false,
+                Duration.ofMillis(1),
+                Duration.ofMillis(1),
+                1 << 20,
+                LogSettings.DEFAULT,
+                SequencerSettings.DEFAULT,
+                PlacementSettings.DEFAULTS,
+                UserLimits.DEFAULT,
+                new Deployment(1, false, featureLevel));
+    }
+
     /** Returns slow links and disks, and limits so small that eviction, refusals and shard copies are frequent. */
     static ScheduleSettings pickStressSettings(RandomGenerator random, Deployment deployment) {
         return new ScheduleSettings(

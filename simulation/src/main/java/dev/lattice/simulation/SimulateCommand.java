@@ -2,6 +2,10 @@ package dev.lattice.simulation;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -39,12 +43,22 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--max-failures", paramLabel = "F", description = "Ends the search after this many failures.")
     private int maxFailureCount = 100;
 
+    @Option(
+            names = "--serve",
+            description = "Runs clusters for the SDK's tests, which send their calls on standard input.")
+    private boolean serves;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
     }
 
     @Override
-    public Integer call() throws InterruptedException, ExecutionException {
+    public Integer call() throws InterruptedException, ExecutionException, IOException {
+        if (serves) {
+            PipeServer.serveCalls(
+                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), System.out);
+            return 0;
+        }
         if (seed != null) {
             return replaySeed(seed);
         }

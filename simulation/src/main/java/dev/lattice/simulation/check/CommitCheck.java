@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** Checks each commit against the fsyncs that really happened, and passes it on to its {@link DocumentHistory}. */
 public final class CommitCheck {
+    /** The clients of this document are in another process, which checks its history. */
+    public static final String EXTERNAL_DOCUMENT_ID = "external";
+
     /** A majority of the three replicas that every simulated shard has. */
     private static final int MIN_COPY_COUNT = 2;
 
@@ -146,6 +149,9 @@ public final class CommitCheck {
                     .formatted(entry.index(), shard, nodeIds));
         }
         LogRecord record = LogRecord.decode(entry.payload());
+        if (record.documentId().equals(EXTERNAL_DOCUMENT_ID)) {
+            return;
+        }
         DocumentHistory history = getHistory(record.documentId());
         history.getUploads().recordCommit(entry.index(), record, uploadTimeout);
         history.recordCommit(entry.index(), record);

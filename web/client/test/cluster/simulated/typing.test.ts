@@ -1,0 +1,134 @@
+import { describe, expect, it } from "vitest";
+import { applyChange } from "../../support/conflict-pairs.js";
+import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
+
+useSimulator();
+
+/** Keys that an input method or an autocorrection then replaces by one character. */
+const REPLACED_KEYS: Record<string, string> = {
+  é: "´",
+  è: "`",
+  ê: "^",
+  买: "mai",
+  方: "fang",
+  甲: "jia",
+  乙: "yi",
+  Á: "qzx",
+};
+const INTERVALS_MILLIS = [
+  [100, 100],
+  [200, 330],
+  [330, 200],
+  [90, 500],
+  [500, 90],
+] as const;
+
+function expandKeys(text: string): (string | [number, string])[] {
+  return Array.from(text).flatMap((character) => {
+    const keys = REPLACED_KEYS[character];
+    return keys === undefined ? [character] : [...Array.from(keys), [keys.length, character] as [number, string]];
+  });
+}
+
+describe.for(INTERVALS_MILLIS)("two typists at one index, every %i and %i ms", ([aliceMillis, bobMillis]) => {
+  it.for<[template: string, first: string, second: string, passage: string | null]>([
+    ["Pay |250 now", "10, ", "75, ", null],
+    ["Pay |250 now", "19<09<,y< ", "75, ", null],
+    ["Pay |250 now", "10,", "75,", "250"],
+    ["Pay 250| now", "0 USD", "0", "0"],
+    ["Pay in |30 days.", "45 ", "60 ", null],
+    ["Pay |it.", "notwithstanding anything else never", "solely ", "never"],
+    ["Pay |it.", "notwithstanding anything else never ", "solely ", null],
+    ["The buyer pays|.", " the unlw<ess waiced<<<ved by it", " the SAVR<E FOR FRUA<<AUD", null],
+    ["It ends.|", " Fees apl<ply.", " Tax is deu<<ue.", null],
+    ["Terms: |.", "le délai prévu ", "même après tout ", null],
+    ["Terms: |.", "买方", "甲乙", null],
+    ["It shall |pay", "promptly ", "Álways ", null],
+    ["It shall |pay", "un", "Á", "pay"],
+    ["Le caf| est", "é", "è", "caf"],
+  ])("in %j type %j and %j, which marks %j", async ([template, first, second, passage]) => {
+    const scenario = await Scenario.open(`${template.replace("|", "")}\n`, { latencyMillis: 120 });
+    const index = template.indexOf("|");
+    await scenario.cluster.waitFor(
+      Promise.all([
+        scenario.typeKeys("alice", index, expandKeys(first), aliceMillis),
+        scenario.typeKeys("bob", index, expandKeys(second), bobMillis),
+      ]),
+    );
+    await scenario.expectMark(passage);
+  });
+});
+
+it.for([0, 30, 60, 90, 140])(
+  "typing over one number is marked and announced, with bob starting %d ms later",
+  async (delayMillis) => {
+    const scenario = await Scenario.open("Pay 10 now.\n");
+    const overlaps: string[] = [];
+    for (const document of [scenario.alice, scenario.bob, scenario.carol]) {
+      document.on("overlap", ({ user }) => overlaps.push(`${document.user} meets ${user}`));
+    }
+    void scenario.typeKeys("alice", 6, "<<15");
+    await scenario.cluster.advanceTime(delayMillis);
+    void scenario.typeKeys("bob", 6, "<<20");
+    await scenario.expectMark("20");
+    expect(new Set(overlaps)).toEqual(new Set(["alice meets bob", "bob meets alice"]));
+  },
+);
+
+it.for<[text: string, index: number, keys: string, delayMillis: number, change: string, passage: string | null]>([
+  ["Pay in 30 days.", 9, "<<44", 0, "[30 |]", "44"],
+  ["Pay in 30 days.", 9, "<<44", 30, "[30 |]", "44"],
+  ["Pay USD 2500 now.", 12, "<<<<44", 0, "[2500 |]", "44"],
+  ["Pay USD 250,000 now.", 15, "<<<<<<<44", 600, "[250, |]", "44"],
+  ["Pay in 30 days.", 9, "<<43", 450, "in [ |]", "43days"],
+  ["Contoso pays.", 7, "<<<<<<<never", 0, "[|re]Contoso", "never"],
+  ["Be liable.\nTerm", 9, " for any loss", 2150, "[Be liable for any lo.\n|]", "ssTerm"],
+  ["Be liable.\nTerm", 9, " for any loss", 1750, "[Be liable for any .\n|]", "lossTerm"],
+  ["Be liable.\nTerm", 9, " for any loss", 1550, "[Be liable for any.\n|]", "lossTerm"],
+  ["", 0, "Pay teh fee within thirty days", 3000, "t[eh|he]", null],
+])(
+  "in %j at %i, typing %j while %i ms later another user makes %j marks %j",
+  async ([text, index, keys, delayMillis, change, passage]) => {
+    const scenario = await Scenario.open(`${text}\n`, { latencyMillis: 10 });
+    void scenario.typeKeys("alice", index, keys, 200);
+    await scenario.cluster.advanceTime(delayMillis);
+    applyChange(scenario.bob, change);
+    await scenario.expectMark(passage);
+  },
+);
+
+it.for<[before: string, after: string, passage: string | null]>([
+  ["re", "s", "reUSDs"],
+  ["re", "ly net", "reUSDly"],
+  ["in re", "s", "reUSDs"],
+  ["net ", "s", null],
+  ["re", " net", null],
+])("%j before a word and %j after it marks %j", async ([before, after, passage]) => {
+  const scenario = await Scenario.open("Pay USD now.\n", { latencyMillis: 200 });
+  void scenario.typeKeys("alice", 4, before);
+  void scenario.typeKeys("bob", 7, after);
+  await scenario.expectMark(passage);
+});
+
+it.for([
+  { delayMillis: 500, passage: "buyeragent" },
+  { delayMillis: 1500, passage: null },
+])(
+  "a key $delayMillis ms after another user has replaced the selection marks $passage",
+  async ({ delayMillis, passage }) => {
+    const scenario = await Scenario.open("The seller pays.\n");
+    scenario.alice.setSelection(4, 10);
+    applyChange(scenario.bob, "[seller|buyer]");
+    await scenario.cluster.advanceTime(delayMillis);
+    void scenario.typeKeys("alice", 9, "agent");
+    await scenario.expectMark(passage);
+  },
+);
+
+it("two suffixes are marked although a third user types before the word", async () => {
+  const scenario = await Scenario.open("On 1 March.\n", { latencyMillis: 450 });
+  void scenario.typeKeys("alice", 10, "ed");
+  void scenario.typeKeys("bob", 10, "ly");
+  void scenario.typeKeys("carol", 5, "Acme ");
+  await scenario.expectMark("Marchedly");
+});

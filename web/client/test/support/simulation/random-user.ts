@@ -1,0 +1,224 @@
+import { Delta } from "../../../src/delta/delta.js";
+import type { Range } from "../../../src/delta/hunks.js";
+import type { LatticeDocument, SubmitOptions } from "../../../src/types.js";
+import { getDeltaText } from "../fake-log.js";
+import { MemoryStore } from "../memory-store.js";
+import { describeAction, listFragments, type ActionContext, type Fragments } from "./safety-oracle.js";
+import type { Schedule } from "./schedule.js";
+import type { SimulatedLink } from "./simulated-cluster.js";
+
+const REACTION_MILLIS = 1000;
+
+/** What an undo or a redo should do, as its user expects it. */
+interface ExpectedStep {
+  readonly seenSeq: number;
+  /** The letters that it deletes. */
+  letters: string;
+  /** The content before it was recorded. */
+  readonly oldFragments: Fragments;
+}
+
+/** Tabs of one user share it. */
+export interface Clipboard {
+  cut: { readonly content: Delta; readonly capture: string; readonly oldFragments: Fragments } | null;
+}
+
+/** One tab with the real SDK, which tells the oracle what its user sees and does. */
+export class RandomUser {
+  document!: LatticeDocument;
+  caretIndex = 0;
+  #store = new MemoryStore();
+  #stacks: Record<"undo" | "redo", ExpectedStep[]> = { undo: [], redo: [] };
+  /** The entry by which each letter of another client last arrived. */
+  readonly #arrivalSeqs = new Map<string, number>();
+  #displays: { timeMillis: number; seq: number }[] = [];
+  /** The entry that deleted the letter before the caret. */
+  #lostNeighborSeq = 0;
+  #runSeenSeq = 0;
+
+  constructor(
+    readonly schedule: Schedule,
+    readonly name: string,
+    readonly link: SimulatedLink,
+    readonly clipboard: Clipboard,
+  ) {}
+
+  async openDocument(): Promise<void> {
+    const { cluster } = this.schedule;
+    const document = await cluster.openDocument(this.name, { link: this.link, store: this.#store });
+    this.document = document;
+    this.#stacks = { undo: [], redo: [] };
+    this.#displays = [{ timeMillis: -Infinity, seq: document.seq }];
+    this.caretIndex = 0;
+    let text = document.getText();
+    document.on("change", ({ delta, seq, source }) => {
+      if (source !== "remote") Object.assign(this.#stacks, { undo: [], redo: [] });
+      for (const letter of listInsertedText(delta)) this.#arrivalSeqs.set(letter, seq);
+      this.#displays.push({ timeMillis: cluster.nowMillis, seq });
+      const index = delta.transformPosition(this.caretIndex, true);
+      const neighbor = text[this.caretIndex - 1];
+      text = document.getText();
+      if (neighbor !== undefined && neighbor !== "\n" && text[index - 1] !== neighbor) this.#lostNeighborSeq = seq;
+      this.caretIndex = delta.transformPosition(this.caretIndex, document.followsOwnTyping(index));
+    });
+    this.#readText = () => (text = document.getText());
+  }
+
+  /** Closes the tab without warning, and opens another, which recovers its edits. */
+  async reloadDocument(): Promise<void> {
+    this.#store.crashTab();
+    this.document.close();
+    this.link.isCut = false;
+    this.#store = this.#store.openTab();
+    await this.openDocument();
+  }
+
+  moveCaret(index: number): void {
+    this.document.setSelection((this.caretIndex = index));
+    this.#lostNeighborSeq = 0;
+  }
+
+  /** Replaces `deletedLength` characters before the caret. The keys of a run are one undo step, and have the first one's `seenSeq`. */
+  async pressKey(key: string, deletedLength: number, startsRun: boolean): Promise<void> {
+    const index = Math.max(this.caretIndex - deletedLength, 0);
+    const delta = new Delta()
+      .retain(index)
+      .insert(key)
+      .delete(this.caretIndex - index)
+      .chop();
+    if (startsRun) this.#runSeenSeq = this.#getSeenSeq();
+    const seenSeq = this.#runSeenSeq;
+    // The user believes that the key follows a letter which is gone.
+    const context = this.#lostNeighborSeq > seenSeq ? { seenSeq, isBlind: true } : { seenSeq };
+    this.caretIndex = index + key.length;
+    await this.submitEdit(delta, { undo: startsRun ? "step" : "extend" }, context);
+  }
+
+  async submitEdit(
+    delta: Delta,
+    options: SubmitOptions = { undo: "step" },
+    context: Partial<ActionContext> & { isBlind?: boolean } = {},
+  ): Promise<void> {
+    const content = this.document.getContents();
+    const { seenSeq = this.#getSeenSeq() } = context;
+    if (options.undo === "step") this.#openStep = null;
+    if (delta.invert(content).ops.length === 0) return;
+    void this.document.submit(delta, this.#openStep === null ? { ...options, undo: "step" } : options);
+    this.#recordStep(content, delta, seenSeq);
+    await this.#recordAction(content, delta, { ...context, seenSeq });
+  }
+
+  async cutRange({ start, end }: Range): Promise<void> {
+    const { document } = this;
+    const [content, capture] = [document.getContents(start, end), document.captureSource(start, end)];
+    this.clipboard.cut = { content, capture, oldFragments: listFragments(document.getText()) };
+    await this.submitEdit(new Delta().retain(start).delete(end - start));
+  }
+
+  async pasteAt(index: number): Promise<void> {
+    const { cut } = this.clipboard;
+    if (cut === null) return;
+    this.clipboard.cut = null;
+    const options = { undo: "step" as const, source: { capture: cut.capture } };
+    await this.submitEdit(new Delta().retain(index).concat(cut.content), options, { oldFragments: cut.oldFragments });
+  }
+
+  async applyStep(direction: "undo" | "redo"): Promise<void> {
+    const content = this.document.getContents();
+    const [step, delta] = [this.#stacks[direction].pop(), this.document[direction]()];
+    if ((step === undefined) !== (delta === null))
+      throw new Error(`${this.name} has another number of steps to ${direction}`);
+    if (step === undefined || delta === null) return;
+    this.clipboard.cut = this.#openStep = null;
+    const deleted = listInsertedText(delta.invert(content));
+    const foreign = Array.from(deleted).filter((letter) => !step.letters.includes(letter));
+    if (foreign.length > 0)
+      throw new Error(`The ${direction} of ${this.name} has deleted ${foreign.join("")} of another step`);
+    const lostLetters = Array.from(step.letters)
+      .filter((letter) => !deleted.includes(letter))
+      .join("");
+    const { seenSeq, oldFragments } = step;
+    const inverse = { seenSeq, letters: listInsertedText(delta), oldFragments: listFragments(getDeltaText(content)) };
+    this.#stacks[direction === "undo" ? "redo" : "undo"].push(inverse);
+    this.caretIndex = 0;
+    await this.#recordAction(content, delta, { seenSeq, lostLetters, oldFragments });
+  }
+
+  /** Keeps the text of a conflict, or chooses one of its wordings. */
+  async resolveConflict(): Promise<void> {
+    const { document, schedule } = this;
+    const conflicts = document.getConflicts();
+    if (conflicts.length === 0) return;
+    const { id, start, text, wordings } = schedule.random.drawItem(conflicts);
+    const wordingIndex = schedule.random.drawInteger(wordings.length + 1);
+    const [content, wording] = [document.getContents(), wordings[wordingIndex]];
+    const delta = document.resolveConflict(id, wording && wordingIndex);
+    const seenSeq = this.#getSeenSeq();
+    this.#openStep = null;
+    if (delta !== null) this.#recordStep(content, delta, seenSeq);
+    this.caretIndex = 0;
+    const dismissed = { start, end: start + (wording?.text ?? text).length };
+    // The user has read the passage, however recent it is.
+    await this.#recordAction(content, delta ?? new Delta(), { seenSeq: document.seq, dismissed });
+  }
+
+  async restoreVersion(): Promise<void> {
+    const { document, schedule } = this;
+    if (document.status !== "saved" || this.link.isCut) return;
+    const [content, baseSeq] = [document.getContents(), document.seq];
+    const seq = 1 + schedule.random.drawInteger(baseSeq);
+    await schedule.restoreVersion(this.name, seq, baseSeq, content);
+  }
+
+  #readText = () => "";
+  #openStep: ExpectedStep | null = null;
+
+  #getSeenSeq(): number {
+    const limitMillis = this.schedule.cluster.nowMillis - REACTION_MILLIS;
+    // Own entries between two changes make no difference.
+    const unseen = this.#displays.find(({ timeMillis }) => timeMillis > limitMillis);
+    return unseen === undefined ? this.document.seq : unseen.seq - 1;
+  }
+
+  #recordStep(content: Delta, delta: Delta, seenSeq: number): void {
+    if (this.#openStep === null) {
+      this.#openStep = { seenSeq, letters: "", oldFragments: listFragments(getDeltaText(content)) };
+      this.#stacks.undo.push(this.#openStep);
+    }
+    const deleted = listInsertedText(delta.invert(content));
+    const kept = Array.from(this.#openStep.letters).filter((letter) => !deleted.includes(letter));
+    this.#openStep.letters = kept.join("") + listInsertedText(delta);
+    this.#stacks.redo = [];
+  }
+
+  async #recordAction(
+    content: Delta,
+    delta: Delta,
+    context: Partial<ActionContext> & { seenSeq: number; isBlind?: boolean },
+  ): Promise<void> {
+    const { schedule, document } = this;
+    const action = describeAction(content, delta, {
+      isSeen: (letter) => (this.#arrivalSeqs.get(letter) ?? 0) <= context.seenSeq,
+      isOld: (letter) => schedule.isOldLetter(letter),
+      ...context,
+    });
+    for (const letter of listInsertedText(delta)) this.#arrivalSeqs.delete(letter);
+    schedule.markLettersAsOld(listInsertedText(delta));
+    this.#lostNeighborSeq = 0;
+    schedule.traceEvent(`${this.name} at seq=${document.seq} seenSeq=${context.seenSeq}: ${this.#readText()}`);
+    // The store then has the edit, and so its clientSeq.
+    await schedule.cluster.sleep(0);
+    const record = this.#store.getStoredEdits().find(({ clientId }) => clientId === document.clientId);
+    if (record === undefined || record.edits.length === 0) return;
+    const clientSeq = record.firstClientSeq + record.edits.length - 1;
+    schedule.recordAction(document.clientId, clientSeq, context.isBlind ? { ...action, writtenKeys: [] } : action);
+  }
+}
+
+/** Returns the letters that `delta` inserts. */
+function listInsertedText({ ops }: Delta): string {
+  return ops
+    .map(({ insert }) => (insert as string | undefined) ?? "")
+    .join("")
+    .replace(/\s/g, "");
+}

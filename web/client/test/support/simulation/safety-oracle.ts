@@ -1,0 +1,193 @@
+// Finds the text of a version that needs a mark. Every character but whitespace is a letter that was typed only once, so it
+// is its own tag. The oracle reads only the users' screens and the log, and knows nothing of declarations or hunks.
+import { Delta } from "../../../src/delta/delta.js";
+import type { Range } from "../../../src/delta/hunks.js";
+
+/** Content, with a flag for each code unit. */
+export interface Screen {
+  readonly text: string;
+  readonly isStruck: readonly boolean[];
+}
+
+type LetterEvent =
+  | { readonly kind: "deletion"; readonly letter: string }
+  | { readonly kind: "return"; readonly letter: string; readonly isStruck: boolean }
+  | { readonly kind: "format"; readonly letter: string; readonly isStruck: boolean; readonly letters: string }
+  | {
+      readonly kind: "insertion";
+      readonly letter: string;
+      readonly rightLetter: string;
+      readonly insertedLetter: string;
+    };
+
+/** What the oracle learns from one action of a user. */
+export interface Action {
+  readonly seenSeq: number;
+  readonly writtenKeys: readonly string[];
+  readonly events: readonly LetterEvent[];
+  readonly dismissedLetters: string;
+}
+
+export interface ActionContext {
+  readonly seenSeq: number;
+  /** Whether the user has written `letter`, or can have reacted to its arrival. */
+  isSeen(letter: string): boolean;
+  /** Whether `letter` has been in a document or on a screen before. */
+  isOld(letter: string): boolean;
+  /** The fragments that the returning letters formed when they were deleted. */
+  readonly oldFragments?: Fragments;
+  /** What an undo should have deleted, but could not. */
+  readonly lostLetters?: string;
+  /** The range that the user accepts, after the edit. */
+  readonly dismissed?: Range;
+}
+
+export interface Fault extends Range {
+  readonly reason: string;
+}
+
+export type Fragments = Map<string, Range>;
+
+export function isWhitespace(character: string | undefined): boolean {
+  return character === undefined || character === " " || character === "\n";
+}
+
+export function readScreen({ ops }: Delta): Screen {
+  return {
+    text: ops.map(({ insert }) => insert as string).join(""),
+    isStruck: ops.flatMap(({ insert, attributes }) => Array.from(insert as string, () => attributes?.strike === true)),
+  };
+}
+
+/** Returns each word, and each character with the two beside it in its line. */
+export function listFragments(text: string): Fragments {
+  const fragments: Fragments = new Map();
+  for (let index = 0; index < text.length; index++) {
+    const triple = (text[index - 1] ?? "\n") + text.slice(index, index + 2);
+    if (text[index] !== "\n" && /\S/.test(triple)) {
+      fragments.set(`triple:${triple}`, { start: Math.max(index - 1, 0), end: index + 2 });
+    }
+  }
+  for (const { 0: word, index } of text.matchAll(/\S+/g)) {
+    fragments.set(`word:${word}`, { start: index, end: index + word.length });
+  }
+  return fragments;
+}
+
+export function describeAction(content: Delta, delta: Delta, context: ActionContext): Action {
+  const [before, after] = [readScreen(content), readScreen(content.compose(delta))];
+  const events = listEvents(before, after, delta, context);
+  const returned = new Set(events.flatMap(({ kind, letter }) => (kind === "return" ? letter : [])));
+  const beforeFragments = listFragments(before.text);
+  const { dismissed = { start: 0, end: 0 }, oldFragments, seenSeq } = context;
+  const writtenKeys: string[] = [];
+  for (const [key, { start, end }] of listFragments(after.text)) {
+    const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
+    const isOld =
+      beforeFragments.has(key) || (oldFragments?.has(key) && letters.every((letter) => returned.has(letter)));
+    const isSeen = letters.every((letter) => !before.text.includes(letter) || context.isSeen(letter));
+    const isDismissed = context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end;
+    if ((!isOld && isSeen) || isDismissed) writtenKeys.push(key);
+  }
+  return { seenSeq, writtenKeys, events, dismissedLetters: after.text.slice(dismissed.start, dismissed.end) };
+}
+
+function listEvents(before: Screen, after: Screen, delta: Delta, context: ActionContext): LetterEvent[] {
+  const events: LetterEvent[] = Array.from(context.lostLetters ?? "", (letter) => ({ kind: "deletion", letter }));
+  let [index, resultIndex] = [0, 0];
+  for (const [opIndex, op] of delta.ops.entries()) {
+    const length = Delta.Op.length(op);
+    if (op.insert !== undefined) {
+      const [left, right] = [before.text[index - 1], before.text[index + (delta.ops[opIndex + 1]?.delete ?? 0)]];
+      const isInWord = !isWhitespace(left) && !isWhitespace(right) && !(op.insert as string).includes("\n");
+      for (const letter of op.insert as string) {
+        const isStruck = op.attributes?.strike === true;
+        if (context.isOld(letter)) events.push({ kind: "return", letter, isStruck });
+        else if (isInWord && !isStruck && letter !== " ")
+          events.push({ kind: "insertion", letter: left!, rightLetter: right!, insertedLetter: letter });
+      }
+    } else if (op.delete !== undefined) {
+      for (const letter of before.text.slice(index, index + length)) events.push({ kind: "deletion", letter });
+    } else if (op.attributes !== undefined) {
+      const letters = before.text.slice(index, index + length);
+      for (const letter of letters)
+        events.push({ kind: "format", letter, isStruck: after.isStruck[resultIndex]!, letters });
+    }
+    if (op.insert === undefined) index += length;
+    if (op.delete === undefined) resultIndex += length;
+  }
+  return events.filter(({ letter }) => !isWhitespace(letter));
+}
+
+/**
+ * Finds, in any version: a word or a triple that no user's edit produced on that user's screen from letters that the user had
+ * seen; a letter that is present although a concurrent edit deleted it, or that is present twice; and a letter that lacks a
+ * format which a concurrent edit gave to it, or to both of its neighbors.
+ */
+export class SafetyOracle {
+  readonly #writtenKeys: Set<string>;
+  readonly #eventsByLetter = new Map<string, { event: LetterEvent; seq: number; clientId: string }[]>();
+  /** For each letter that must be marked until a user dismisses it. */
+  readonly #faultsByLetter = new Map<string, { reason: string; seq: number }>();
+  readonly #dismissedLetters = new Set<string>();
+  /** Once a letter has been present twice, the oracle cannot tell which copy an event is about. */
+  readonly #duplicatedLetters = new Set<string>();
+
+  constructor(initialText: string) {
+    this.#writtenKeys = new Set(listFragments(initialText).keys());
+  }
+
+  /** `text` is version `seq`. */
+  recordEntry(seq: number, clientId: string, actions: readonly Action[], text: string): void {
+    for (const letter of listDuplicates(text)) this.#duplicatedLetters.add(letter);
+    for (const { seenSeq, writtenKeys, events, dismissedLetters } of actions) {
+      for (const key of writtenKeys) this.#writtenKeys.add(key);
+      for (const letter of dismissedLetters) {
+        if ((this.#faultsByLetter.get(letter)?.seq ?? Infinity) <= seenSeq) this.#faultsByLetter.delete(letter);
+        this.#dismissedLetters.add(letter);
+      }
+      for (const event of events) this.#recordEvent(event, seq, clientId, seenSeq);
+    }
+  }
+
+  listFaults({ text }: Screen): Fault[] {
+    const faults = [...listFragments(text)].flatMap(([key, range]) =>
+      this.#writtenKeys.has(key) ? [] : { reason: key.split(":")[0]!, ...range },
+    );
+    const duplicates = listDuplicates(text);
+    Array.from(text).forEach((letter, index) => {
+      const isDuplicate = duplicates.has(letter) && !this.#dismissedLetters.has(letter);
+      const fault = this.#duplicatedLetters.has(letter) ? undefined : this.#faultsByLetter.get(letter);
+      const reason = isDuplicate ? "duplicate" : fault?.reason;
+      if (reason !== undefined) faults.push({ reason, start: index, end: index + 1 });
+    });
+    return faults;
+  }
+
+  #recordEvent(event: LetterEvent, seq: number, clientId: string, seenSeq: number): void {
+    const earlier = this.#eventsByLetter.get(event.letter) ?? [];
+    for (const other of earlier) {
+      if (other.clientId === clientId || other.seq <= seenSeq) continue;
+      const fault = findFault(event, other.event) ?? findFault(other.event, event);
+      if (fault !== null) this.#faultsByLetter.set(fault.letter, { reason: fault.reason, seq });
+    }
+    this.#eventsByLetter.set(event.letter, [...earlier, { event, seq, clientId }]);
+  }
+}
+
+function findFault(first: LetterEvent, second: LetterEvent): { letter: string; reason: string } | null {
+  if (first.kind === "return" && second.kind === "deletion")
+    return { letter: first.letter, reason: "deletion reverted" };
+  if (second.kind !== "format") return null;
+  if (first.kind === "return" && first.isStruck !== second.isStruck)
+    return { letter: first.letter, reason: "format lost" };
+  if (first.kind === "insertion" && second.isStruck && second.letters.includes(first.rightLetter)) {
+    return { letter: first.insertedLetter, reason: "gap in format" };
+  }
+  return null;
+}
+
+function listDuplicates(text: string): Set<string> {
+  const letters = Array.from(text.replace(/\s/g, ""));
+  return new Set(letters.filter((letter, index) => letters.indexOf(letter) < index));
+}

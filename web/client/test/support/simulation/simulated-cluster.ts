@@ -1,0 +1,260 @@
+import { setImmediate as runMicrotasks } from "node:timers/promises";
+import { BaseClient } from "../../../src/base-client.js";
+import { Delta } from "../../../src/delta/delta.js";
+import { Edit } from "../../../src/delta/edit.js";
+import { LatticeError } from "../../../src/errors.js";
+import type { Platform, Socket, SocketListener } from "../../../src/platform/platform.js";
+import { ByteReader } from "../../../src/protocol/byte-reader.js";
+import { encodeEdit, readEdit } from "../../../src/protocol/edit-codec.js";
+import { HIGHEST_FEATURE_LEVEL } from "../../../src/protocol/feature-level.js";
+import type { EditStore } from "../../../src/storage/edit-store.js";
+import type { LatticeDocument, RequestOptions } from "../../../src/types.js";
+import { findPartitionIndex } from "../../../src/util/binary-search.js";
+import type { LogEntry } from "../fake-log.js";
+import { RandomEdits } from "../random-edits.js";
+import type { SimulatorProcess } from "./simulator-process.js";
+
+const DOCUMENT_ID = "external";
+const GATEWAY_URLS = ["http://gateway-0", "http://gateway-1"];
+/** No link is faster, so either process may run this far ahead of the other. */
+const MIN_LATENCY_MILLIS = 5;
+const RETRY_DELAY_MILLIS = 200;
+const WAIT_TIMEOUT_MILLIS = 120_000;
+
+interface ClusterEvent {
+  readonly timeMillis: number;
+  readonly id: number;
+  readonly type: "open" | "frame" | "close" | "response";
+  readonly bytes?: string;
+  readonly body?: { code?: string; isRetryable?: boolean };
+}
+
+export interface ConflictList {
+  readonly seq: number;
+  readonly conflicts: {
+    id: string;
+    start: number;
+    end: number;
+    users: string[];
+    wordings: { user: string; content: Delta }[];
+  }[];
+}
+
+/** One client's network. */
+export class SimulatedLink {
+  /** While it is true, messages are lost without notice. A socket that has lost one stays silent. */
+  isCut = false;
+
+  /** @param latencyMillis one way */
+  constructor(readonly latencyMillis = MIN_LATENCY_MILLIS) {}
+}
+
+export interface CopyOptions {
+  readonly link?: SimulatedLink;
+  readonly store?: EditStore;
+}
+
+/** One document on simulated servers, and the clock of its clients. A seed and a script determine every message. */
+export class SimulatedCluster {
+  nowMillis = 0;
+  readonly #simulator: SimulatorProcess;
+  readonly #random: RandomEdits;
+  /** In order of time. */
+  readonly #timeouts: { readonly timeMillis: number; callback: (() => void) | null }[] = [];
+  readonly #eventHandlers = new Map<number, (event: ClusterEvent) => void>();
+  #commands: object[] = [];
+  #serverMillis = 0;
+
+  private constructor(simulator: SimulatorProcess, seed: number) {
+    this.#simulator = simulator;
+    this.#random = new RandomEdits(seed);
+  }
+
+  /** Replaces the previous cluster of `simulator`. */
+  static async start(
+    simulator: SimulatorProcess,
+    content: string | Delta,
+    { seed = 1, featureLevel = HIGHEST_FEATURE_LEVEL } = {},
+  ): Promise<SimulatedCluster> {
+    await simulator.sendCall({ seed, featureLevel });
+    const cluster = new SimulatedCluster(simulator, seed);
+    const delta = encodeDelta(typeof content === "string" ? new Delta().insert(content) : content);
+    await cluster.waitFor(cluster.#sendRequest({ type: "create", user: "creator", delta }));
+    return cluster;
+  }
+
+  startTimeout(callback: () => void, delayMillis: number): () => void {
+    const timeout = { timeMillis: this.nowMillis + Math.ceil(delayMillis), callback: callback as (() => void) | null };
+    const index = findPartitionIndex(this.#timeouts, ({ timeMillis }) => timeMillis <= timeout.timeMillis);
+    this.#timeouts.splice(index, 0, timeout);
+    return () => (timeout.callback = null);
+  }
+
+  /** Resolves after `delayMillis`, provided that another caller advances the time. */
+  sleep(delayMillis: number): Promise<void> {
+    return new Promise((resolve) => this.startTimeout(resolve, delayMillis));
+  }
+
+  advanceTime(durationMillis: number): Promise<void> {
+    return this.waitFor(this.sleep(durationMillis), durationMillis);
+  }
+
+  /** Advances the time until `promise` settles. Only one caller at a time may do that. */
+  async waitFor<Value>(promise: Promise<Value>, timeoutMillis = WAIT_TIMEOUT_MILLIS): Promise<Value> {
+    const progress = { isSettled: false };
+    const markSettled = () => (progress.isSettled = true);
+    promise.then(markSettled, markSettled);
+    const deadlineMillis = this.nowMillis + timeoutMillis;
+    for (await runMicrotasks(); !progress.isSettled; await runMicrotasks()) {
+      while (!(await this.#runNextTimeout())) {
+        if (this.#serverMillis > deadlineMillis + WAIT_TIMEOUT_MILLIS) break;
+      }
+      if (Math.max(this.nowMillis, this.#serverMillis - WAIT_TIMEOUT_MILLIS) > deadlineMillis)
+        throw new Error(`The promise has not settled within timeoutMillis=${timeoutMillis}`);
+    }
+    return promise;
+  }
+
+  /** Needs a caller that advances the time, as all the methods below do. */
+  openDocument(user: string, { link = new SimulatedLink(), store }: CopyOptions = {}): Promise<LatticeDocument> {
+    const platform: Platform = {
+      getTimeMillis: () => this.nowMillis,
+      startTimeout: (callback, delayMillis) => this.startTimeout(callback, delayMillis),
+      drawFraction: () => this.#random.drawInteger(2 ** 32) / 2 ** 32,
+      openSocket: (url, listener) => this.#openSocket(url, listener, link),
+      scheduleTask: (task) => this.startTimeout(task, 0),
+      createDefaultStore: () => store ?? null,
+    };
+    const client = new BaseClient({ urls: GATEWAY_URLS, token: user }, platform);
+    client.requestJson = async <Body>(path: string, { method = "GET" }: RequestOptions = {}) => {
+      if (link.isCut) throw new LatticeError("unavailable", "The link is cut");
+      if (method === "GET") return (await this.listConflicts(user)) as Body;
+      const { pathname, searchParams } = new URL(path, GATEWAY_URLS[0]);
+      const conflictId = pathname.split("/").at(-1);
+      return this.#sendRequest<Body>({ type: "dismissConflict", conflictId, seq: searchParams.get("seq") });
+    };
+    return client.openDocument(DOCUMENT_ID);
+  }
+
+  /** @param user whose wordings are listed. Default: all */
+  async listConflicts(user = ""): Promise<ConflictList> {
+    const list = await this.#sendRequest<ConflictList>({ type: "listConflicts", user });
+    for (const wording of list.conflicts.flatMap(({ wordings }) => wordings)) {
+      wording.content = decodeDelta(wording.content as unknown as string);
+    }
+    return list;
+  }
+
+  /** Returns the whole log. */
+  async readEntries(): Promise<LogEntry[]> {
+    const { entries } = await this.#sendRequest<{ entries: string[] }>({ type: "readEntries", seq: 0 });
+    return entries.map((entry) => {
+      const reader = new ByteReader(Buffer.from(entry, "base64"));
+      const [user, clientId, clientSeq] = [reader.readString(), reader.readString(), reader.readVarint()];
+      reader.skipVarint();
+      return { user, clientId, clientSeq, delta: readEdit(new ByteReader(reader.readBytes())).toDelta() };
+    });
+  }
+
+  /** Sends the only edit of `clientId`, as an HTTP caller does, and returns its log number. */
+  async submitEdit(user: string, clientId: string, baseSeq: number, delta: Delta): Promise<number> {
+    const command = { type: "submitEdit", user, clientId, baseSeq, delta: encodeDelta(delta) };
+    return (await this.#sendRequest<{ seq: number }>(command)).seq;
+  }
+
+  /** Returns the edit of version `baseSeq` that restored version `seq`, and its log number. */
+  async restoreVersion(user: string, seq: number, baseSeq: number): Promise<{ delta: Delta; seq: number }> {
+    const edit = await this.#sendRequest<{ delta: string }>({ type: "readRestoringEdit", seq, baseSeq });
+    const delta = decodeDelta(edit.delta);
+    return { delta, seq: await this.submitEdit(user, `restore:${seq}:${baseSeq}`, baseSeq, delta) };
+  }
+
+  async freezeDocument(seq: number): Promise<void> {
+    await this.#sendRequest({ type: "freeze", user: "operator", seq });
+  }
+
+  /** Kills the document's owner, which restarts after 1 s. */
+  killOwner(): void {
+    this.#sendCommand({ type: "killOwner" });
+  }
+
+  raiseFeatureLevel(): void {
+    this.#sendCommand({ type: "raiseLevel" });
+  }
+
+  /** Runs the next timeout and returns true, or else lets the servers catch up with it. */
+  async #runNextTimeout(): Promise<boolean> {
+    while (this.#timeouts[0]?.callback === null) this.#timeouts.shift();
+    const nextMillis = this.#timeouts[0]?.timeMillis ?? this.#serverMillis + WAIT_TIMEOUT_MILLIS;
+    if (nextMillis < this.#serverMillis + MIN_LATENCY_MILLIS) {
+      this.nowMillis = nextMillis;
+      this.#timeouts.shift()!.callback!();
+      return true;
+    }
+    const call = {
+      commands: this.#commands,
+      untilMillis: nextMillis + MIN_LATENCY_MILLIS,
+      lookaheadMillis: 2 * MIN_LATENCY_MILLIS,
+    };
+    this.#commands = [];
+    const { timeMillis, events } = await this.#simulator.sendCall<{ timeMillis: number; events: ClusterEvent[] }>(call);
+    this.#serverMillis = timeMillis;
+    for (const event of events) this.#eventHandlers.get(event.id)!(event);
+    return false;
+  }
+
+  #sendCommand(command: object, latencyMillis = MIN_LATENCY_MILLIS): void {
+    this.#commands.push({ ...command, timeMillis: this.nowMillis + latencyMillis });
+  }
+
+  /** Returns the ID of the events that `handleEvent` receives after `latencyMillis`. */
+  #addEventHandler(latencyMillis: number, handleEvent: (event: ClusterEvent) => void): number {
+    const id = this.#eventHandlers.size;
+    this.#eventHandlers.set(id, (event) => {
+      this.startTimeout(() => handleEvent(event), event.timeMillis + latencyMillis - this.nowMillis);
+    });
+    return id;
+  }
+
+  async #sendRequest<Body>(command: object): Promise<Body> {
+    for (; ; await this.sleep(RETRY_DELAY_MILLIS)) {
+      const body = await new Promise<NonNullable<ClusterEvent["body"]>>((resolve) =>
+        this.#sendCommand({
+          ...command,
+          id: this.#addEventHandler(MIN_LATENCY_MILLIS, (event) => resolve(event.body!)),
+        }),
+      );
+      if (body.code === undefined) return body as Body;
+      if (!body.isRetryable) throw new LatticeError(body.code, `The owner has refused ${JSON.stringify(command)}`);
+    }
+  }
+
+  #openSocket(url: string, listener: SocketListener, link: SimulatedLink): Socket {
+    let isSilent = false;
+    const id = this.#addEventHandler(link.latencyMillis, ({ type, bytes }) => {
+      if ((isSilent ||= link.isCut)) return;
+      if (type === "open") listener.handleOpen();
+      else if (type === "frame") listener.handleFrame(Buffer.from(bytes!, "base64"));
+      else listener.handleClose("closed by the gateway");
+    });
+    const sendCommand = (command: object) => this.#sendCommand({ ...command, id }, link.latencyMillis);
+    sendCommand({ type: "open", url });
+    return {
+      send(message) {
+        if (!(isSilent ||= link.isCut)) sendCommand({ type: "send", bytes: Buffer.from(message).toString("base64") });
+      },
+      close() {
+        isSilent = true;
+        sendCommand({ type: "close" });
+      },
+    };
+  }
+}
+
+function encodeDelta({ ops }: Delta): string {
+  return Buffer.from(encodeEdit(Edit.fromOps(ops))).toString("base64");
+}
+
+function decodeDelta(base64: string): Delta {
+  return readEdit(new ByteReader(Buffer.from(base64, "base64"))).toDelta();
+}

@@ -1,0 +1,29 @@
+import { spawn } from "node:child_process";
+import path from "node:path";
+import { createInterface } from "node:readline";
+
+/** Relative to web/client, in which npm runs its scripts. */
+const JAR_PATH = "../../simulation/target/simulation.jar";
+
+/** The Java simulator, which runs the real gateways and sequencers on a clock that this process steps. See `PipeServer`. */
+export class SimulatorProcess {
+  readonly #child = spawn(
+    process.env.JAVA_HOME ? path.join(process.env.JAVA_HOME, "bin/java") : "java",
+    ["-XX:+UseSerialGC", "-Xmx512m", "-jar", JAR_PATH, "--serve"],
+    { stdio: ["pipe", "pipe", "inherit"] },
+  );
+  readonly #lines = createInterface({ input: this.#child.stdout })[Symbol.asyncIterator]();
+
+  async sendCall<Answer>(call: object): Promise<Answer> {
+    this.#child.stdin.write(`${JSON.stringify(call)}\n`);
+    const line = await this.#lines.next();
+    if (line.done) throw new Error(`The simulator has exited. Build ${JAR_PATH} with scripts/simulate.sh --version`);
+    const answer = JSON.parse(line.value) as Answer & { error?: string };
+    if (answer.error !== undefined) throw new Error(`The simulated cluster has failed: ${answer.error}`);
+    return answer;
+  }
+
+  close(): void {
+    this.#child.stdin.end();
+  }
+}
