@@ -216,7 +216,15 @@ export class ConflictList {
   #getLocalRange(mark: Mark): Range {
     this.#state.recentEntries.advanceItem(mark, advanceMark);
     const range = { start: mark.start, end: mark.end };
-    for (const { edit } of this.#state.pendingEdits) transformMark(range, edit);
+    const isChanged = this.#ownChanges.has(mark.id);
+    for (const { edit, isTyped } of this.#state.pendingEdits) {
+      const { start, end } = range;
+      transformMark(range, edit);
+      if (isTyped || !isChanged) continue;
+      // An undo may bring back either end of the passage.
+      range.start = Math.min(range.start, edit.transformPosition(start));
+      range.end = Math.max(range.end, edit.transformPosition(end, false));
+    }
     const length = this.#copy.getLength();
     return { start: Math.min(range.start, length - 1), end: Math.min(range.end, length) };
   }

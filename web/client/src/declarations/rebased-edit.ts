@@ -41,14 +41,15 @@ export function examineRebase(
     const remoteBefore = remote.clone();
     Edit.transformPair(remote, transformed);
     if (isTouching && countChangedLength(transformed) < changedLength) lostIndex ??= index;
-    if (lostIndex !== null) lostIndex = remoteBefore.transformPosition(lostIndex);
+    if (lostIndex !== null) lostIndex = remoteBefore.transformPosition(lostIndex, false);
   }
   // Otherwise the edit has the same neighbors on both screens, and may be composed.
   if (!isTouched) return { maxSeenSeq };
   const isExact = changes.every((change) => change instanceof LazyChange && change.source === "remote");
   if (isExact && lastEditSeq <= maxSeenSeq) return { maxSeenSeq, screen: { seq: maxSeenSeq, edit } };
   // The editor's screen is no version, so the owner cannot learn which characters the edit has lost.
-  return { maxSeenSeq, markedRanges: lostIndex === null ? [] : [{ index: lostIndex, length: 1 }] };
+  const markedRanges = lostIndex === null ? [] : [{ index: Math.max(lostIndex - 1, 0), length: 1 }];
+  return { maxSeenSeq, markedRanges };
 }
 
 function countChangedLength(edit: Edit): number {

@@ -84,11 +84,13 @@ export class LocalEditor {
   applyHistoryStep(direction: UndoDirection): Delta | null {
     const prepared = this.history.prepareStep(direction);
     if (prepared === null) return null;
-    const { edit, seenSeq, references } = prepared;
+    const { edit, seenSeq } = prepared;
     this.#listener.validateEdit({ ops: edit.toOps() });
+    const touched = this.#conflicts.findTouchedConflicts(edit);
+    const references = { ...prepared.references, dismissals: touched.flatMap(({ dismissal }) => dismissal ?? []) };
     const intent = { seenSeq, references, isTyped: false };
     prepared.commit(this.#state.locateEdit(edit, intent).deletedAddresses);
-    if (!edit.isEmpty || hasReferences(references)) void this.#publishEdit(edit, intent, []);
+    if (!edit.isEmpty || hasReferences(references)) void this.#publishEdit(edit, intent, touched);
     return edit.toDelta();
   }
 
@@ -109,7 +111,9 @@ export class LocalEditor {
     const seenSeq = Math.max(this.#seenEntries.getSeenSeq(nowMillis), dismissal.marksSeq);
     const intent = { seenSeq, references: { dismissals: [dismissal] }, isTyped: false };
     this.history.recordEdit(this.#state.locateEdit(edit, intent), seenSeq, "step", nowMillis);
-    void this.#publishEdit(edit, intent, [{ id, text, isResolved: true }]);
+    // The choice decides no other conflict in its range.
+    const others = this.#conflicts.findTouchedConflicts(edit).map((other) => ({ ...other, isResolved: false }));
+    void this.#publishEdit(edit, intent, [...others, { id, text, isResolved: true }]);
     return edit.toDelta();
   }
 

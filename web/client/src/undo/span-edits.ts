@@ -144,14 +144,19 @@ function followInsert(list: SpanList, index: number, length: number): void {
 
 /** @param offset where the deleted text starts in `addresses` */
 function followDelete(list: SpanList, start: number, end: number, addresses: AddressReader, offset: number): void {
-  const firstIndex = list.findSpanIndex(start + 1);
+  const firstIndex = list.findSpanIndex(start);
   let spanIndex = firstIndex;
-  for (let spanStart = list.foundStart; spanStart < end; spanIndex++) {
+  for (let spanStart = list.foundStart; spanStart <= end; spanIndex++) {
     const span = list.spans[spanIndex]!;
     const from = Math.max(start, spanStart);
     spanStart += span.length;
     const length = Math.min(end, spanStart) - from;
-    for (const address of isPlain(span) ? [] : addresses.readRange(offset + from - start, length)) {
+    for (const step of span.deleted === null ? [] : span.toggles) {
+      const [previous] = from > start ? addresses.readRange(offset + from - start - 1, 1) : [];
+      if (previous?.seq) step.lostBefore = previous;
+      step.hasLostAfter ||= from < end;
+    }
+    for (const address of isPlain(span) || length === 0 ? [] : addresses.readRange(offset + from - start, length)) {
       if (address.seq === 0) continue;
       for (const step of span.toggles) appendAddress(step.lostRemovals, address);
       for (const { step } of span.formats) appendAddress(step.lostFormats, address);

@@ -14,6 +14,9 @@ export class Step {
   /** What it would delete or format, if other clients had not deleted that since it was last applied. */
   lostRemovals: Address[] = [];
   lostFormats: Address[] = [];
+  /** The last character that others have deleted directly before text that it would restore, and whether they have after. */
+  lostBefore: Address | undefined;
+  hasLostAfter = false;
 }
 
 export interface FormatChange {

@@ -1,6 +1,7 @@
 import type { LocatedEdit } from "../declarations/addresses.js";
 import { TYPING_PAUSE_MILLIS } from "../declarations/typing-context.js";
 import type { Edit, RangeReader } from "../delta/edit.js";
+import { getHunks } from "../delta/hunks.js";
 import type { Address, References } from "../protocol/declaration-codec.js";
 import { followEdit, recordEdit } from "./span-edits.js";
 import { SpanList } from "./span-list.js";
@@ -101,22 +102,22 @@ export class UndoHistory {
     const list = this.#list!;
     const step = this.#stacks[direction].at(-1)!;
     const application = computeStepApplication(list.spans, step, this.#readCopy);
+    const { edit, sources } = application;
     const { seenSeq, lostRemovals, lostFormats } = step;
+    // Restored text collides with a deletion around it, or of its replacement, even if that took whole lines.
+    const context = (step.hasLostAfter ? step.lostBefore : undefined) ?? lostRemovals[0];
+    const restoresOneHunk = edit.insertedLength > 0 && getHunks(edit).length === 1;
+    const lostNeighbor = context && restoresOneHunk ? { ...context, length: 1 } : undefined;
     const commit = (deletedAddresses: readonly Address[]) => {
       const spans = application.createSpans(deletedAddresses);
       for (const span of list.spans) countSpan(span, -1);
       for (const span of spans) countSpan(span, 1);
       list.replaceSpans(spans);
-      Object.assign(step, { lostRemovals: [], lostFormats: [] });
+      Object.assign(step, { lostRemovals: [], lostFormats: [], lostBefore: undefined, hasLostAfter: false });
       this.#stacks[direction === "undo" ? "redo" : "undo"].push(this.#stacks[direction].pop()!);
       this.#openStep = null;
     };
-    return {
-      edit: application.edit,
-      seenSeq,
-      references: { sources: application.sources, lostRemovals, lostFormats },
-      commit,
-    };
+    return { edit, seenSeq, references: { sources, lostRemovals, lostFormats, lostNeighbor }, commit };
   }
 
   clear(): void {

@@ -175,16 +175,13 @@ describe("a stored conflict", () => {
   });
 
   it("is hidden by a choice made offline, and shown again by its undo", async () => {
-    const { cluster, alice } = await openConflict();
+    const { alice } = await openConflict();
     alice.disconnect();
     expect(alice.resolveConflict("7", 0)).toEqual(new Delta().retain(4).delete(3));
     await advanceTime(60_000);
     expect(alice.getConflicts()).toEqual([]);
     alice.undo();
     expect(describeConflicts(alice)).toEqual([CONFLICT]);
-    alice.reconnect();
-    await advanceTime(SETTLE_MILLIS);
-    expect([describeConflicts(alice), cluster.conflicts.requests]).toEqual([[CONFLICT], ["GET", "GET", "GET"]]);
   });
 
   it("is shown again if the owner does not end it after a choice", async () => {

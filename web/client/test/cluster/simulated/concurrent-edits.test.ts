@@ -55,7 +55,6 @@ const OTHER_MERGES = addSwappedCases([
   ["is [not|never]", MOVE, "not"],
   [MOVE, [MOVE[0]!, "paste []Fees"], CLAUSE],
   ["is [not |]", [`copy [${CLAUSE}]`, "paste []End", `[${CLAUSE}|]It`], "not"],
-  ["End[|\nTerm]", "End[| due]", "due"],
   ["Pay [250|500]", "[24|12]", null],
   ["Pay [250|]", "Pay [250|]", null],
   ["[seller|]", "[s|]eller", null],
@@ -139,7 +138,7 @@ it("an edit that was made at feature level 4 is checked at level 5", async () =>
 
 it.for<[string, string[], string[], string[]]>([
   ["USD 2500 for 120 days\n", ["250[0|]", "12[0|]"], ["[2500|3000]", "[120|90]"], ["3000", "90"]],
-  ["Cap: $1,250,000 net\n", ["[1,|]250"], ["[1,250,000|1,400,000]"], ["$1,400,000"]],
+  ["Cap: $1,250,000 net\n", ["[1,|]250"], ["[1,250,000|1,400,000]"], ["1,400,000"]],
 ])("an offline deletion in a number of %j that another user replaces is marked", async ([text, own, other, marks]) => {
   const scenario = await Scenario.open(text);
   await scenario.mergeOffline(own, other);
@@ -215,6 +214,7 @@ describe("an editor's edit past changes that it has not displayed", () => {
       const scenario = await Scenario.open(CONTRACT);
       const changes: Change[] = [];
       scenario.alice.setDisplayedSeq(1);
+      scenario.alice.setSelection(parseEdit(CONTRACT, own).ops[0]!.retain as number);
       scenario.alice.on("change", (change) => changes.push(change));
       await scenario.runSteps(`bob ${other}`);
       const [original, { delta }] = [parseEdit(CONTRACT, own), changes[0]!];

@@ -77,10 +77,10 @@ it.for([0, 30, 60, 90, 140])(
 
 it.for<[text: string, index: number, keys: string, delayMillis: number, change: string, passage: string | null]>([
   ["Pay in 30 days.", 9, "<<44", 0, "[30 |]", "44"],
-  ["Pay in 30 days.", 9, "<<44", 30, "[30 |]", "44"],
+  ["Pay in 30 days.", 9, "<<44", 10, "[30 |]", "44"],
   ["Pay USD 2500 now.", 12, "<<<<44", 0, "[2500 |]", "44"],
   ["Pay USD 250,000 now.", 15, "<<<<<<<44", 600, "[250, |]", "44"],
-  ["Pay in 30 days.", 9, "<<43", 450, "in [ |]", "43days"],
+  ["Pay in 30 days.", 9, "<<43", 410, "in 4[ |]", "43days"],
   ["Contoso pays.", 7, "<<<<<<<never", 0, "[|re]Contoso", "never"],
   ["Be liable.\nTerm", 9, " for any loss", 2150, "[Be liable for any lo.\n|]", "ssTerm"],
   ["Be liable.\nTerm", 9, " for any loss", 1750, "[Be liable for any .\n|]", "lossTerm"],

@@ -82,7 +82,7 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
   ["a first digit whose number is extended", ["alice [2|3]50", "bob 350[|0]", UNDO], "2500"],
   ["a first digit whose number is shortened", ["alice [|1]250", "bob 125[0|]", UNDO], "25"],
   ["a first digit before a changed word", ["alice [2|3]50", "bob [USD|EUR]", UNDO], null],
-  ["typing that is moved, and then gets a comma", [TYPING, CUT, PASTE, "bob unlimited[|,]", UNDO], SENTENCE],
+  ["typing that is moved, and then gets a comma", [TYPING, CUT, PASTE, "bob unlimited[|,]", UNDO], "unlimited,"],
   ["typing that is moved twice", [TYPING, CUT, PASTE, CUT, "bob paste written.[]", UNDO], SENTENCE],
   ["typing that is pasted after it", [TYPING, CUT, UNDO, PASTE], SENTENCE],
   ["typing that is pasted after it and a new step", [TYPING, CUT, UNDO, "alice End[|s]", PASTE], SENTENCE],
@@ -100,17 +100,17 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
   ["typing that another word follows", ["alice 250[| and 30]", "bob 30[| net]", UNDO], null],
   [
     "typing with another user's word in it",
-    ["alice cash[| for all goods]", "bob all [|finished ]", UNDO],
+    ["alice cash[| for all goods]", "bob for all [|finished ]", UNDO],
     "cashfinished",
   ],
   [
     "typing with another user's word in it, and its redo",
-    ["alice cash[| for all goods]", "bob all [|finished ]", UNDO, REDO],
+    ["alice cash[| for all goods]", "bob for all [|finished ]", UNDO, REDO],
     null,
   ],
   [
     "typing with another user's word in it, for the second time",
-    ["alice cash[| for all goods]", "bob all [|finished ]", UNDO, REDO, UNDO],
+    ["alice cash[| for all goods]", "bob for all [|finished ]", UNDO, REDO, UNDO],
     "cashfinished",
   ],
   ["a typed word that is shortened", ["alice [|fully ]pay", "bob full[y|]", UNDO], null],
@@ -181,7 +181,7 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
   [
     "an Enter within a line, before which another user has typed",
     ["alice cash[|\n]", "bob cash\n[|(a) Pay]", UNDO],
-    "(a)",
+    "cash(a)",
   ],
 ])("the undo of %s", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);

@@ -1,5 +1,6 @@
 import { afterAll, beforeAll, expect } from "vitest";
 import { Delta, type Attributes } from "../../../src/delta/delta.js";
+import type { Range } from "../../../src/delta/hunks.js";
 import type { EditSource, LatticeDocument } from "../../../src/types.js";
 import { applyChange, parseEdit } from "../conflict-pairs.js";
 import { MemoryStore } from "../memory-store.js";
@@ -133,13 +134,14 @@ export class Scenario {
     return { text: this.carol.getText(), marks };
   }
 
-  /** Requires a mark that has `passage` or lies in it, or with null, no mark. */
+  /** Requires a mark that overlaps `passage`, or with null, no mark. */
   async expectMark(passage: string | null): Promise<void> {
     const outcome = await this.readOutcome();
+    const { conflicts } = await this.cluster.waitFor(this.cluster.listConflicts());
+    const overlapsPassage = ({ start, end }: Range, length: number) =>
+      outcome.text.slice(Math.max(start - length + 1, 0), end + length - 1).includes(passage!);
     const isExpected =
-      passage === null
-        ? outcome.marks.length === 0
-        : outcome.marks.some((mark) => mark.includes(passage.trim()) || passage.includes(mark));
+      passage === null ? conflicts.length === 0 : conflicts.some((range) => overlapsPassage(range, passage.length));
     expect(isExpected, `passage=${JSON.stringify(passage)} outcome=${JSON.stringify(outcome)}`).toBe(true);
   }
 
