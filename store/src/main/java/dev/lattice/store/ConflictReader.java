@@ -62,7 +62,8 @@ public final class ConflictReader {
 
     /** Visits the checks of the entries in {@code (afterSeq, lastSeq]} in order, until {@code visitor} returns false. It may omit completed ones. */
     public void visitPendingChecks(long afterSeq, long lastSeq, Predicate<PendingCheck> visitor) {
-        long[] visitedSeq = {afterSeq};
+        if (afterSeq >= lastSeq) { return; }
+long[] visitedSeq = {afterSeq};
         Predicate<PendingCheck> visitCheck = check -> {
             boolean continues = visitor.test(check);
             visitedSeq[0] = continues ? check.seq() : lastSeq;
