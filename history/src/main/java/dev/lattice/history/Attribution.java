@@ -2,16 +2,15 @@ package dev.lattice.history;
 
 import static dev.lattice.history.ChangeList.NO_AUTHOR;
 
-import dev.lattice.ot.Attributes;
+import dev.lattice.history.DeclaredSources.Source;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.store.BufferedDocument;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,11 @@ final class Attribution {
     private static final int COMPONENT_COST = 15;
 
     private static final int DELETION_COST = 30;
-    private static final int FORMAT_COST = 10;
+
+    /** Returns the history of one edit's contiguous inserts, which are at {@code baseIndex} before the edit and at {@code index} after it. */
+    private interface InsertionTracer {
+        List<Span> traceInsertion(Delta inserted, int index, int baseIndex);
+    }
 
     private final Authors authors;
     private final WordEditors wordEditors;
@@ -31,10 +34,15 @@ final class Attribution {
     private final BufferedDocument content;
     private final SpanTree spans;
 
-    /** Covers the first version. A span's {@code writer} is who deleted that text last. */
+    /** Covers the first version. A span's {@code writer} is who deleted that text last, and its {@code formats} are from then. */
     private final SpanTree deleters;
 
+    private final RecentChanges recentChanges;
     private final RecentDeletions recentDeletions;
+    private final SourceGuesser sourceGuesser;
+
+    /** Only for the authors who declare sources. */
+    private final Int2ObjectHashMap<DeletedCharacters> deletedByAuthor = new Int2ObjectHashMap<>();
 
     /** The text of {@code firstVersion} is {@code writer}'s. */
     Attribution(Authors authors, WordEditors wordEditors, Document firstVersion, int writer, CostMeter meter) {
@@ -44,11 +52,21 @@ final class Attribution {
         content = new BufferedDocument(firstVersion.createSnapshot());
         spans = new SpanTree(authors.createSpan(writer, content.getLength()), meter);
         deleters = new SpanTree(Span.create(content.getLength(), NO_AUTHOR, 0), meter);
-        recentDeletions = new RecentDeletions(meter);
+        recentChanges = new RecentChanges(meter);
+        recentDeletions = new RecentDeletions(recentChanges, meter);
+        sourceGuesser = new SourceGuesser(authors, recentDeletions, meter);
     }
 
-    /** {@code restored} is the source version, if the edit is a restore. */
-    void applyEdit(Delta edit, int author, @Nullable RestoredVersion restored) {
+    /** Call before each edit of an author who declares a source in the replay. */
+    void trackDeletions(int author) {
+        deletedByAuthor.computeIfAbsent(author, unused -> new DeletedCharacters(meter));
+    }
+
+    /**
+     * @param restored the source version, if the edit is a restore
+     * @param sources null if the edit's client cannot declare any
+     */
+    void applyEdit(Delta edit, int author, @Nullable RestoredVersion restored, @Nullable List<Source> sources) {
         meter.addCost((long) COMPONENT_COST * edit.getComponentCount());
         meter.addScanCost(edit.getInsertedLength());
         if (restored == null) {
@@ -58,15 +76,37 @@ final class Attribution {
         lineChanges.creditNewLines(author);
         // Deletions come first, because an edit can move text in either direction.
         if (restored != null || edit.getFormattedLength() > 0 || edit.getLengthChange() < edit.getInsertedLength()) {
-            applyDeletionsAndFormats(edit, author, restored);
+            applyDeletionsAndFormats(edit, author, restored, sources == null);
         }
-        applyInsertions(edit, author, restored);
-        recentDeletions.recordEdit(edit, author);
+        applyInsertions(edit, createTracer(edit, author, restored, sources));
+        recentChanges.recordEdit(edit, author);
         content.applyAccepted(edit);
         lineChanges.inheritFormats(author);
     }
 
-    private void applyInsertions(Delta edit, int author, @Nullable RestoredVersion restored) {
+    private InsertionTracer createTracer(
+            Delta edit, int author, @Nullable RestoredVersion restored, @Nullable List<Source> sources) {
+        if (restored != null) {
+            return (inserted, index, baseIndex) -> restored.readInsertedSpans(inserted.getInsertedLength()).stream()
+                    .map(span -> span.restore(author))
+                    .toList();
+        }
+        if (sources == null) {
+            return (inserted, index, baseIndex) ->
+                    sourceGuesser.traceInsertion(inserted, author, spans.getAnchor(index), baseIndex);
+        }
+        if (sources.isEmpty()) {
+            return (inserted, index, baseIndex) -> List.of(authors.createSpan(author, inserted.getInsertedLength()));
+        }
+        var tracer = new SourceTracer(edit, sources, authors, author, deletedByAuthor.get(author), meter);
+        return (inserted, index, baseIndex) -> tracer.traceInsertion(
+                inserted,
+                baseIndex,
+                spans.getAnchor(index),
+                spans.getCharacter(index).getFirstId());
+    }
+
+    private void applyInsertions(Delta edit, InsertionTracer tracer) {
         int index = 0;
         int baseIndex = 0;
         for (int next = 0; next < edit.getComponentCount(); ) {
@@ -81,13 +121,7 @@ final class Attribution {
                     inserts.append(edit.getComponent(next++));
                 }
                 Delta inserted = inserts.build();
-                spans.insertSpans(
-                        index,
-                        restored == null
-                                ? traceInsertion(inserted, author, spans.getAnchor(index), baseIndex)
-                                : restored.readInsertedSpans(inserted.getInsertedLength()).stream()
-                                        .map(span -> span.restore(author))
-                                        .toList());
+                spans.insertSpans(index, tracer.traceInsertion(inserted, index, baseIndex));
                 index += inserted.getInsertedLength();
             }
         }
@@ -104,11 +138,12 @@ final class Attribution {
     /** Returns the memory of the spans and the deletions to the meter. No other call may follow. */
     void releaseMemory() {
         meter.releaseBytes(getSpanBytes() + recentDeletions.getByteCount());
+        deletedByAuthor.values().forEach(deleted -> meter.releaseBytes(deleted.getByteCount()));
     }
 
-    /** Returns the memory that the results of {@link #getContent} and {@link #listSpans} can hold. */
+    /** Returns the memory that the results of {@link #getContent}, {@link #listSpans} and {@link #listDeleters} can hold. */
     long estimateVersionBytes() {
-        return content.estimateHeapBytes() + spans.getByteCount();
+        return content.estimateHeapBytes() + getSpanBytes();
     }
 
     Document getContent() {
@@ -119,22 +154,49 @@ final class Attribution {
         return spans.listSpans();
     }
 
+    /** Returns null unless the range is within the text, which a client's address need not be. */
+    @Nullable
+    CapturedText captureText(int index, int length) {
+        if (index < 0 || length > content.getLength() - index) {
+            return null;
+        }
+        Span next = index + length < content.getLength() ? spans.getCharacter(index + length) : Span.SENTINEL;
+        return new CapturedText(
+                spans.readRange(index, length),
+                readSlice(getContent(), index, length),
+                spans.getAnchor(index),
+                next.getFirstId(),
+                recentChanges.trackRange(NO_AUTHOR, index, index + length));
+    }
+
     /** Returns {@link #listSpans} with each copy of a character credited to the user who inserted it. */
     List<Span> listCreditedSpans() {
         return CopyCredits.creditCopies(listSpans(), authors, meter);
     }
 
-    /** Returns spans that cover the first version, whose {@code writer} deleted that text or moved it away. */
+    /**
+     * Returns spans that cover the first version, whose {@code writer} deleted that text or moved it away, and whose {@code
+     * formats} are the last that it had.
+     */
     List<Span> listDeleters() {
+        var result = new SpanTree(deleters.listSpans(), meter);
         for (Span span : spans.listSpans()) {
-            if (span.isMoved()) {
-                recordDeleter(span, span.reinserter());
+            if (span.writer() == NO_AUTHOR && (span.isMoved() || span.formats() != null)) {
+                for (Span old : result.removeRange(span.offset(), span.length())) {
+                    int deleter = span.isMoved() ? span.reinserter() : old.writer();
+                    result.insertSpan(
+                            old.offset(),
+                            Span.create(old.length(), deleter, old.offset()).withFormats(span.formats()));
+                }
             }
         }
-        return deleters.listSpans();
+        List<Span> listed = result.listSpans();
+        result.releaseMemory();
+        return listed;
     }
 
-    private void applyDeletionsAndFormats(Delta edit, int author, @Nullable RestoredVersion restored) {
+    private void applyDeletionsAndFormats(
+            Delta edit, int author, @Nullable RestoredVersion restored, boolean guessesSources) {
         Document oldContent = getContent();
         int contentIndex = 0;
         int index = 0;
@@ -146,11 +208,13 @@ final class Attribution {
             List<Span> sources = restored == null ? List.of() : restored.readExistingSpans(length);
             if (component.isDelete()) {
                 List<Span> removed = spans.removeRange(index, length);
-                removed.forEach(span -> recordDeleter(span, author));
+                removed.forEach(span -> recordRemoval(span, author, restored));
                 meter.addCost(DELETION_COST);
-                Delta deleted = readSlice(oldContent, contentIndex, length);
-                recentDeletions.addDeletion(
-                        new Deletion(author, spans.getAnchor(index), removed, deleted), contentIndex);
+                if (guessesSources) {
+                    Delta deleted = readSlice(oldContent, contentIndex, length);
+                    recentDeletions.addDeletion(
+                            new Deletion(author, spans.getAnchor(index), removed, deleted), contentIndex);
+                }
             } else {
                 if (!component.attributes().isEmpty()) {
                     applyFormats(index, readSlice(oldContent, contentIndex, length), component, author, sources);
@@ -182,7 +246,8 @@ final class Attribution {
         int position = index;
         for (Span source : sources.isEmpty() ? List.of(Span.create(retain.length(), author, 0)) : sources) {
             List<Span> removed = spans.removeRange(position, source.length());
-            spans.insertSpans(position, creditFormats(removed, before, after, author, source.formats()));
+            spans.insertSpans(
+                    position, FormatCredits.creditFormats(removed, before, after, author, source.formats(), meter));
             position += source.length();
         }
     }
@@ -197,7 +262,7 @@ final class Attribution {
                 FormatChange formats = original.formats() == null ? current.formats() : original.formats();
                 boolean isReplaced = restored.replacesHistory(current, original);
                 if (isReplaced) {
-                    recordDeleter(current, author);
+                    recordRemoval(current, author, restored);
                 }
                 spans.insertSpan(
                         position + offset, isReplaced ? original.restore(author).withFormats(formats) : current);
@@ -207,151 +272,24 @@ final class Attribution {
         }
     }
 
-    private void recordDeleter(Span span, int author) {
-        if (span.writer() == NO_AUTHOR) {
-            deleters.removeRange(span.offset(), span.length());
-            deleters.insertSpan(span.offset(), Span.create(span.length(), author, span.offset()));
+    /** Text that a restore removes keeps the deleter that it had in the source version. */
+    private void recordRemoval(Span span, int author, @Nullable RestoredVersion restored) {
+        DeletedCharacters deleted = deletedByAuthor.get(author);
+        if (deleted != null) {
+            deleted.addSpan(span);
         }
-    }
-
-    /** Returns the history of {@code inserted}, which is that of its author's deletions as far as it brings them back. */
-    private List<Span> traceInsertion(Delta inserted, int author, long anchor, int baseIndex) {
-        String text = inserted.getInsertedText();
-        List<Deletion> undone = recentDeletions.takeUndone(author, anchor, baseIndex, text);
-        if (!undone.isEmpty()) {
-            return returnDeletions(undone, inserted, false);
+        if (span.writer() != NO_AUTHOR) {
+            return;
         }
-        if (text.length() >= RecentDeletions.MIN_PASTE_LENGTH) {
-            Deletion cut = recentDeletions.takeCut(author, text);
-            if (cut != null) {
-                List<Span> moved = returnDeletions(List.of(cut), inserted, true);
-                // Short text is its inserter's, but its formats keep their authors.
-                return text.length() >= RecentDeletions.MIN_MOVE_LENGTH
-                        ? moved
-                        : moved.stream()
-                                .map(span -> authors.createSpan(author, span.length())
-                                        .withFormats(span.formats()))
-                                .toList();
-            }
-            Deletion revised = recentDeletions.findRevised(author, anchor);
-            if (revised != null && !revised.isCompared) {
-                List<Span> revision = traceRevision(revised, inserted, revised.anchor != anchor);
-                if (!revision.isEmpty()) {
-                    return revision;
-                }
-            }
+        deleters.removeRange(span.offset(), span.length());
+        List<Span> earlierDeleters = restored == null
+                ? List.of(Span.create(span.length(), NO_AUTHOR, span.offset()))
+                : restored.readDeleters(span.offset(), span.length());
+        for (Span earlier : earlierDeleters) {
+            int deleter = earlier.writer() == NO_AUTHOR ? author : earlier.writer();
+            deleters.insertSpan(
+                    earlier.offset(),
+                    Span.create(earlier.length(), deleter, earlier.offset()).withFormats(span.formats()));
         }
-        return List.of(authors.createSpan(author, text.length()));
-    }
-
-    private List<Span> returnDeletions(List<Deletion> deletions, Delta inserted, boolean isMove) {
-        int author = deletions.get(0).author;
-        List<Span> returned = new ArrayList<>();
-        DeltaBuilder deleted = Delta.builder();
-        for (Deletion deletion : deletions) {
-            returned.addAll(reinsertSpans(deletion.spans, author, isMove));
-            deletion.content.getComponents().forEach(deleted::append);
-        }
-        return creditFormats(returned, new ContentCursor(deleted.build()), new ContentCursor(inserted), author, null);
-    }
-
-    /**
-     * Returns the history of {@code inserted}, whose words keep theirs where {@code revised} has them too. Text at another
-     * position is a revision only if half of it is unchanged, or it has all of {@code revised}; otherwise the result is empty.
-     */
-    private List<Span> traceRevision(Deletion revised, Delta inserted, boolean isMove) {
-        int oldLength = revised.text.length();
-        int newLength = inserted.getInsertedLength();
-        int minEqualLength = isMove
-                ? Math.max(Math.min(oldLength, Math.max(oldLength, newLength) / 2), RecentDeletions.MIN_MOVE_LENGTH)
-                : 0;
-        if (Math.min(oldLength, newLength) < minEqualLength) {
-            return List.of();
-        }
-        revised.isCompared = true;
-        var before = new ContentCursor(revised.content);
-        var after = new ContentCursor(inserted);
-        long initialBytes = meter.getByteCount();
-        List<Hunk> hunks = new ArrayList<>(HunkCleanup.cleanHunks(
-                before.getText(),
-                after.getText(),
-                NetDifference.findHunks(before.getText(), after.getText(), List.of(), meter)));
-        meter.releaseBytes(meter.getByteCount() - initialBytes);
-        int equalLength =
-                newLength - hunks.stream().mapToInt(Hunk::getLaterLength).sum();
-        if (equalLength < minEqualLength) {
-            return List.of();
-        }
-        // The words that two different passages have in common must not align the versions, so they count as moved.
-        boolean isDisplaced = isMove || equalLength < Math.min(oldLength, newLength) / 2;
-        hunks.add(new Hunk(oldLength, oldLength, newLength, newLength));
-        List<Span> result = new ArrayList<>();
-        var oldSpans = new Span.Cursor(revised.spans);
-        int oldIndex = 0;
-        for (Hunk hunk : hunks) {
-            List<Span> equalSpans = oldSpans.readSpans(hunk.earlierStart() - oldIndex);
-            // Two different passages have spaces in common.
-            boolean isBlank = !equalSpans.isEmpty()
-                    && revised.text
-                            .substring(oldIndex, hunk.earlierStart())
-                            .chars()
-                            .allMatch(unit -> unit == ' ');
-            if (isBlank) {
-                equalSpans = List.of(authors.createSpan(revised.author, hunk.earlierStart() - oldIndex));
-            }
-            result.addAll(creditFormats(
-                    reinsertSpans(equalSpans, revised.author, isDisplaced), before, after, revised.author, null));
-            oldSpans.readSpans(hunk.getEarlierLength());
-            before.skipText(hunk.getEarlierLength());
-            after.skipText(hunk.getLaterLength());
-            if (hunk.getLaterLength() > 0) {
-                result.add(authors.createSpan(revised.author, hunk.getLaterLength()));
-            }
-            oldIndex = hunk.earlierEnd();
-        }
-        return result;
-    }
-
-    private static List<Span> reinsertSpans(List<Span> deleted, int author, boolean isMove) {
-        return deleted.stream().map(span -> span.reinsert(author, isMove)).toList();
-    }
-
-    /**
-     * Reads the text of {@code textSpans} from both cursors. Each format that differs is credited to its author in {@code
-     * restoredFormats}, or else to {@code author}.
-     */
-    private List<Span> creditFormats(
-            List<Span> textSpans,
-            ContentCursor before,
-            ContentCursor after,
-            int author,
-            @Nullable FormatChange restoredFormats) {
-        List<Span> result = new ArrayList<>();
-        for (Span span : textSpans) {
-            for (int start = 0; start < span.length(); ) {
-                int length = Math.min(span.length() - start, Math.min(before.getRunLength(), after.getRunLength()));
-                Span piece = span.getSlice(start, start + length);
-                FormatChange formats = span.formats();
-                if (!before.getAttributes().equals(after.getAttributes())) {
-                    Map<String, @Nullable Object> oldValues =
-                            before.getAttributes().toMap();
-                    Attributes change = RestoringEdit.computeChange(before.getAttributes(), after.getAttributes());
-                    for (Map.Entry<String, @Nullable Object> entry :
-                            change.toMap().entrySet()) {
-                        String key = entry.getKey();
-                        meter.addCost(FORMAT_COST);
-                        FormatChange restored = FormatChange.find(restoredFormats, key);
-                        int formatter = restored == null ? author : restored.author();
-                        formats = FormatChange.addChange(
-                                formats, key, oldValues.get(key), entry.getValue(), formatter, author);
-                    }
-                }
-                result.add(piece.withFormats(formats));
-                before.skipText(length);
-                after.skipText(length);
-                start += length;
-            }
-        }
-        return result;
     }
 }

@@ -49,6 +49,12 @@ final class AuthorIndex {
         }
     }
 
+    int getAuthor(int index) {
+        int[] result = {ChangeList.NO_AUTHOR};
+        visitAuthors(index, index + 1, (author, length) -> result[0] = author);
+        return result[0];
+    }
+
     private int findFirstEndAfter(int position) {
         int low = 0;
         int high = ends.size();

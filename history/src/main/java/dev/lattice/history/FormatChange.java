@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 record FormatChange(
         String key,
         @Nullable Object oldValue,
+        @Nullable Object newValue,
         int author,
         int editor,
         @Nullable FormatChange previous) {
-    private static final int HEAP_BYTES = 32;
+    private static final int HEAP_BYTES = 40;
 
     /** Bounds the memory and the searches for text whose format changes again and again. */
     private static final int MAX_DEPTH = 32;
@@ -42,7 +43,7 @@ record FormatChange(
                 return removeThrough(changes, change);
             }
         }
-        return new FormatChange(key, oldValue, author, editor, limitDepth(changes, key, MAX_DEPTH - 1));
+        return new FormatChange(key, oldValue, newValue, author, editor, limitDepth(changes, key, MAX_DEPTH - 1));
     }
 
     /** Returns the latest change of {@code key}. */
@@ -61,7 +62,8 @@ record FormatChange(
         for (FormatChange change = changes; change != null; change = change.previous) {
             FormatChange latest = changesByKey.getOrDefault(change.key, change);
             changesByKey.put(
-                    change.key, new FormatChange(change.key, change.oldValue, latest.author, latest.editor, null));
+                    change.key,
+                    new FormatChange(change.key, change.oldValue, latest.newValue, latest.author, latest.editor, null));
         }
         changesByKey.values().removeIf(change -> Objects.equals(change.oldValue, values.get(change.key)));
         return changesByKey.values();
@@ -78,7 +80,7 @@ record FormatChange(
     /** Credits {@code newAuthor} with the latest change of {@code changedKey}. */
     FormatChange withAuthor(String changedKey, int newAuthor) {
         return key.equals(changedKey)
-                ? new FormatChange(key, oldValue, newAuthor, editor, previous)
+                ? new FormatChange(key, oldValue, newValue, newAuthor, editor, previous)
                 : withPrevious(previous == null ? null : previous.withAuthor(changedKey, newAuthor));
     }
 
@@ -105,6 +107,6 @@ record FormatChange(
 
     @SuppressWarnings("ReferenceEquality")
     FormatChange withPrevious(@Nullable FormatChange newPrevious) {
-        return newPrevious == previous ? this : new FormatChange(key, oldValue, author, editor, newPrevious);
+        return newPrevious == previous ? this : new FormatChange(key, oldValue, newValue, author, editor, newPrevious);
     }
 }

@@ -4,6 +4,7 @@ import static dev.lattice.history.ChangeList.NO_AUTHOR;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds stored entries to an {@link Attribution}, and each restore with the history that its text had in its source version.
+ * Feeds stored entries to an {@link Attribution}, each with its declared sources, and each restore with the history that its text had in its source version.
  * Through release 0.3.0 any client could choose a restore's ID, so an entry counts as a restore only if its delta is one.
  */
 final class HistoryReplay {
@@ -34,6 +35,7 @@ final class HistoryReplay {
         Document content;
 
         List<Span> spans = List.of();
+        List<Span> deleters = List.of();
 
         Document getContent() {
             return Objects.requireNonNull(content);
@@ -99,21 +101,46 @@ final class HistoryReplay {
     /** The first version's text is {@code writer}'s, or nobody's for {@link ChangeList#NO_AUTHOR}. */
     private Attribution replayRange(long fromSeq, long toSeq, Document firstVersion, int writer) {
         var attribution = new Attribution(authors, wordEditors, firstVersion, writer, meter);
+        DeclaredSources sources = findSources(fromSeq, toSeq);
         saveVersion(fromSeq, attribution);
-        reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
+        sources.captureVersion(fromSeq, attribution);
+        reader.visitEdits(fromSeq, toSeq, (seq, entry, provenance) -> {
+            Declaration declaration = provenance.decodeDeclaration();
+            int author = authors.registerUser(entry.user());
+            if (sources.hasUser(entry.user())) {
+                attribution.trackDeletions(author);
+            }
             Delta edit = DeltaCodec.decode(entry.delta());
             RestoreClientId id = restoresBySeq.remove(seq);
             attribution.applyEdit(
                     edit,
-                    authors.registerUser(entry.user()),
-                    id == null ? null : verifyRestore(seq, id, edit, attribution.getContent(), id.seq() < fromSeq));
+                    author,
+                    id == null ? null : verifyRestore(seq, id, edit, attribution.getContent(), id.seq() < fromSeq),
+                    declaration == null || declaration.isOpaque() ? null : sources.getSources(seq));
+            sources.releaseSources(seq);
+            sources.captureVersion(seq, attribution);
+            sources.captureInserts(entry, edit, attribution);
             if (id != null) {
                 listRequiredSeqs(seq, id).forEach(this::releaseVersion);
             }
             saveVersion(seq, attribution);
             return true;
         });
+        sources.releaseMemory();
         return attribution;
+    }
+
+    private DeclaredSources findSources(long fromSeq, long toSeq) {
+        var sources = new DeclaredSources(meter);
+        reader.visitEdits(fromSeq, toSeq, (seq, entry, provenance) -> {
+            meter.addScanCost(provenance.getByteCount());
+            Declaration declaration = provenance.decodeDeclaration();
+            if (declaration != null && !declaration.isOpaque()) {
+                sources.addDeclaration(seq, entry, declaration);
+            }
+            return true;
+        });
+        return sources;
     }
 
     /** Returns null unless {@code edit}, which applies to {@code content}, is the restore that {@code id} names. */
@@ -131,6 +158,7 @@ final class HistoryReplay {
                 ? null
                 : new RestoredVersion(
                         source.spans,
+                        source.deleters,
                         ChangeList.fromEdit(submitted, NO_AUTHOR).invert(),
                         ChangeTracker.composeEdits(reader, id.baseSeq(), seq - 1, meter),
                         precedesReplay);
@@ -179,6 +207,7 @@ final class HistoryReplay {
             meter.addBytes(version.byteCount);
             version.content = attribution.getContent();
             version.spans = attribution.listSpans();
+            version.deleters = attribution.listDeleters();
         }
     }
 

@@ -13,15 +13,14 @@ final class NetChanges {
     private final Span.Cursor deleters;
     private int earlierIndex;
 
-    private NetChanges(Attribution attribution) {
-        deleters = new Span.Cursor(attribution.listDeleters());
+    private NetChanges(List<Span> deleterSpans) {
+        deleters = new Span.Cursor(deleterSpans);
     }
 
     /** {@code spans} and {@code text} are the last version's. Retains have no author. */
-    static ChangeList listChanges(Attribution attribution, List<Span> spans, ChunkedText text) {
-        var builder = new NetChanges(attribution);
+    static ChangeList listChanges(WordEditors editors, List<Span> deleters, List<Span> spans, ChunkedText text) {
+        var builder = new NetChanges(deleters);
         int[] inserters = findInserters(spans, text);
-        WordEditors editors = attribution.getWordEditors();
         int start = 0;
         for (int index = 0; index < spans.size(); index++) {
             Span span = spans.get(index);

@@ -1,6 +1,5 @@
 package dev.lattice.history;
 
-import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayDeque;
@@ -40,14 +39,9 @@ final class RecentDeletions {
     private int totalLength;
     private long totalBytes;
 
-    RecentDeletions(CostMeter meter) {
+    RecentDeletions(RecentChanges recentChanges, CostMeter meter) {
         this.meter = meter;
-        undoCandidates = new UndoCandidates(meter);
-    }
-
-    /** Call after the other calls for {@code edit}, whose {@code baseIndex} parameters are indexes before it. */
-    void recordEdit(Delta edit, int author) {
-        undoCandidates.recordEdit(edit, author);
+        undoCandidates = new UndoCandidates(recentChanges, meter);
     }
 
     void addDeletion(Deletion deletion, int baseIndex) {

@@ -24,6 +24,7 @@ public final class RedlineWriter {
     private final CostMeter meter;
     private final boolean listsFormatUsers;
     private final Span.Cursor laterSpans;
+    private final Span.Cursor earlierSpans;
     private final ContentCursor earlierCursor;
     private final ContentCursor laterCursor;
     private final AuthorIndex deleters;
@@ -46,12 +47,15 @@ public final class RedlineWriter {
         laterCursor = new ContentCursor(comparison.getLaterContent(), meter);
         ChunkedText earlierText = earlierCursor.getText();
         ChunkedText laterText = laterCursor.getText();
-        ChangeList edits = NetChanges.listChanges(attribution, spans, laterText);
+        List<Span> deleterSpans = attribution.listDeleters();
+        earlierSpans = new Span.Cursor(deleterSpans);
+        ChangeList edits = NetChanges.listChanges(attribution.getWordEditors(), deleterSpans, spans, laterText);
         var changeAuthors = new ChangeAuthors(earlierText, laterText, edits, spans, authors);
         deleters = changeAuthors.getDeleters();
         inserters = changeAuthors.getInserters();
-        List<Hunk> hunks = NetDifference.findHunks(
-                earlierText, laterText, edits.listRetainedRanges(earlierText.length(), meter), meter);
+        List<Hunk> retainedRanges = edits.listRetainedRanges(earlierText.length(), meter);
+        List<Hunk> hunks = new ReplacedLines(comparison, earlierText, laterText, changeAuthors)
+                .separateLines(NetDifference.findHunks(earlierText, laterText, retainedRanges, meter), retainedRanges);
         int earlierIndex = 0;
         int laterIndex = 0;
         for (Hunk hunk : HunkCleanup.cleanHunks(earlierText, laterText, hunks)) {
@@ -60,7 +64,11 @@ public final class RedlineWriter {
                     hunk.earlierStart(),
                     hunk.earlierEnd(),
                     (deleter, length) -> writeText(Passage.Type.DELETED, deleter, Map.of(), earlierCursor, length));
-            inserters.visitAuthors(hunk.laterStart(), hunk.laterEnd(), this::writeInsertedText);
+            var replaced = new ReplacedFormats(earlierSpans.readSpans(hunk.getEarlierLength()), earlierText);
+            inserters.visitAuthors(
+                    hunk.laterStart(),
+                    hunk.laterEnd(),
+                    (inserter, length) -> writeInsertedText(inserter, length, replaced));
             earlierIndex = hunk.earlierEnd();
             laterIndex = hunk.laterEnd();
         }
@@ -81,11 +89,13 @@ public final class RedlineWriter {
             Attributes change = RestoringEdit.computeChange(earlierCursor.getAttributes(), laterCursor.getAttributes());
             earlierCursor.skipText(length);
             for (Span span : laterSpans.readSpans(length)) {
+                List<Span> alignedSpans = earlierSpans.readSpans(span.length());
                 if (change.isEmpty()) {
                     writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, Map.of(), laterCursor, span.length());
                 } else {
                     writeFormattedText(
                             span,
+                            alignedSpans,
                             earlierStart + index - laterStart,
                             index,
                             change.toMap().keySet());
@@ -95,14 +105,16 @@ public final class RedlineWriter {
         }
     }
 
-    private void writeFormattedText(Span span, int earlierIndex, int index, Set<String> keys) {
-        FormatChange primary = FormatChange.find(
-                span.formats(),
+    private void writeFormattedText(Span span, List<Span> alignedSpans, int earlierIndex, int index, Set<String> keys) {
+        var replaced = new ReplacedFormats(alignedSpans, earlierCursor.getText());
+        Map<String, Integer> formatters = findFormatters(span, keys, replaced, laterCursor.getAttributes());
+        formatters.keySet().retainAll(keys);
+        Integer primary = formatters.get(
                 keys.contains(PRIMARY_FORMAT) ? PRIMARY_FORMAT : keys.iterator().next());
         AuthorIndex.SpanVisitor writer = (formatter, length) -> writeText(
-                Passage.Type.FORMATTED, formatter, listFormatUsers(span, keys, formatter), laterCursor, length);
+                Passage.Type.FORMATTED, formatter, listFormatUsers(formatters, formatter), laterCursor, length);
         if (primary != null) {
-            writer.visitSpan(primary.author(), span.length());
+            writer.visitSpan(primary, span.length());
         } else if (authors.findRestorer(span) != ChangeList.NO_AUTHOR) {
             writer.visitSpan(span.restorer(), span.length());
         } else if (span.writer() == ChangeList.NO_AUTHOR) {
@@ -114,7 +126,7 @@ public final class RedlineWriter {
         }
     }
 
-    private void writeInsertedText(int inserter, int length) {
+    private void writeInsertedText(int inserter, int length, ReplacedFormats replaced) {
         for (Span span : laterSpans.readSpans(length)) {
             // The characters of a span have had the same changes, but may have been inserted with different formats.
             laterCursor.readText(span.length(), (text, start, end, attributes) -> {
@@ -123,24 +135,38 @@ public final class RedlineWriter {
                         : FormatChange.listNetChanges(span.formats(), attributes.toMap()).stream()
                                 .map(FormatChange::key)
                                 .collect(Collectors.toSet());
-                startPassage(Passage.Type.INSERTED, inserter, listFormatUsers(span, keys, inserter));
+                Map<String, Integer> formatters = findFormatters(
+                        span, keys, text.charAt(start) == '\n' ? ReplacedFormats.NONE : replaced, attributes);
+                startPassage(Passage.Type.INSERTED, inserter, listFormatUsers(formatters, inserter));
                 content.appendText(text, start, end, attributes);
             });
         }
     }
 
-    /** Returns who changed each of {@code keys}, unless it was {@code passageAuthor}. */
-    private Map<String, String> listFormatUsers(Span span, Set<String> keys, int passageAuthor) {
-        if (!listsFormatUsers || keys.isEmpty()) {
+    /** Returns who changed each of {@code keys} in {@code span}, and who set the formats that it took from {@code replaced}. */
+    private static Map<String, Integer> findFormatters(
+            Span span, Set<String> keys, ReplacedFormats replaced, Attributes attributes) {
+        Map<String, Integer> formatters = replaced.findAuthors(attributes);
+        for (String key : keys) {
+            FormatChange change = FormatChange.find(span.formats(), key);
+            if (change != null) {
+                formatters.put(key, change.author());
+            }
+        }
+        return formatters;
+    }
+
+    /** Returns the users of {@code formatters} other than {@code passageAuthor}. */
+    private Map<String, String> listFormatUsers(Map<String, Integer> formatters, int passageAuthor) {
+        if (!listsFormatUsers || formatters.isEmpty()) {
             return Map.of();
         }
         Map<String, String> users = new TreeMap<>();
-        for (String key : keys) {
-            FormatChange change = FormatChange.find(span.formats(), key);
-            if (change != null && change.author() != passageAuthor) {
-                users.put(key, authors.getUser(change.author()));
+        formatters.forEach((key, formatter) -> {
+            if (formatter != passageAuthor) {
+                users.put(key, authors.getUser(formatter));
             }
-        }
+        });
         return users;
     }
 

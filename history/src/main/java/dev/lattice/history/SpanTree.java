@@ -30,9 +30,13 @@ final class SpanTree {
     private long chargedBytes;
 
     SpanTree(Span first, CostMeter meter) {
+        this(List.of(first), meter);
+    }
+
+    SpanTree(List<Span> spans, CostMeter meter) {
         this.meter = meter;
         root.insertItem(0, Span.SENTINEL, 1);
-        insertSpan(0, first);
+        insertSpans(0, spans);
     }
 
     /** Returns the {@link Span#getEndAnchor} of the character before {@code index}. */
@@ -44,8 +48,28 @@ final class SpanTree {
         return byteCount;
     }
 
+    /** No other call may follow. */
+    void releaseMemory() {
+        meter.releaseBytes(chargedBytes);
+    }
+
     /** Returns {@link Span#SENTINEL} for {@code index} -1. */
     Span getCharacter(int index) {
+        return readSpan(index, 1);
+    }
+
+    List<Span> readRange(int index, int length) {
+        List<Span> spans = new ArrayList<>(1);
+        for (int offset = 0;
+                offset < length;
+                offset += spans.get(spans.size() - 1).length()) {
+            spans.add(readSpan(index + offset, length - offset));
+        }
+        return spans;
+    }
+
+    /** Returns the rest of the span at {@code index}, up to {@code maxLength}. */
+    private Span readSpan(int index, int maxLength) {
         meter.addCost(LOOKUP_COST);
         Object item = root;
         int offset = index + 1;
@@ -56,7 +80,8 @@ final class SpanTree {
             }
             item = node.items[itemIndex];
         }
-        return ((Span) item).getSlice(offset, offset + 1);
+        Span span = (Span) item;
+        return span.getSlice(offset, Math.min(span.length(), offset + maxLength));
     }
 
     void insertSpan(int index, Span inserted) {

@@ -3,10 +3,16 @@ package dev.lattice.history;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Declaration.Address;
+import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.Declaration.Source;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.testkit.SimulatedDisk;
 import dev.lattice.testkit.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +21,45 @@ import org.jspecify.annotations.Nullable;
 final class Draft {
     final Document content;
     final StoredHistory history;
+    private boolean declaresEdits;
+    private List<Source> nextSources = List.of();
 
     Draft(String text) {
         content = Document.fromText(text.replace('¶', '\n'));
         history = new StoredHistory(new SimulatedDisk(new Simulation(1)).getStore(), content.toDelta());
     }
 
+    /** From now on, edits come from a client that declares its sources. */
+    Draft declareEdits() {
+        declaresEdits = true;
+        return this;
+    }
+
+    /** Declares that the next edit inserts the characters of {@code addresses}, in this order. */
+    Draft declareSources(Address... addresses) {
+        nextSources = new ArrayList<>();
+        int insertOffset = 0;
+        for (Address address : addresses) {
+            nextSources.add(new Source(insertOffset, false, address));
+            insertOffset += address.length();
+        }
+        return this;
+    }
+
+    /** Returns the address of the first occurrence of {@code text} in the current version. */
+    Address locateText(String text) {
+        return Address.inVersion(history.getSeq(), findText(text), text.length());
+    }
+
+    /** The edit's {@code clientSeq} is the version before it. */
     Draft applyEdit(String user, Delta edit) {
         content.apply(edit);
-        history.addEdit(user, history.getSeq(), edit);
+        long seq = history.getSeq();
+        Declaration declaration =
+                Declaration.createPlain(seq, seq, null).withReferences(References.fromSources(nextSources));
+        history.addEdit(
+                user, "client", seq, edit, declaresEdits ? Provenance.fromDeclaration(declaration) : Provenance.NONE);
+        nextSources = List.of();
         return this;
     }
 

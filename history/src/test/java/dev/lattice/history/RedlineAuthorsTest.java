@@ -181,7 +181,7 @@ class RedlineAuthorsTest {
                 .formatRange("c", 3, 3, "strike", null)
                 .insertAfter("a", "fee", "s");
 
-        assertThat(draft.formatRedline(2)).isEqualTo("No [-fee-]a[+fee+]a{strike=c}[+s+]a¶");
+        assertThat(draft.formatRedline(2)).isEqualTo("No [-fee-]a[+fees+]a{strike=c}¶");
     }
 
     @Test

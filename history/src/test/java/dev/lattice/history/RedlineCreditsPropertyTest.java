@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.history.Passage;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,7 +14,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each step of a random history has its own user, and tags the characters of the words that it changes with that user. A step that
@@ -27,11 +29,12 @@ class RedlineCreditsPropertyTest {
 
     private record Version(long seq, List<TaggedCharacter> characters) {}
 
-    @Test
-    void creditsOnlyUsersWhoChangedTheWordOrFormatAndDidNotUndo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void creditsOnlyUsersWhoChangedTheWordOrFormatAndDidNotUndo(boolean declaresSources) {
         List<String> failures = new ArrayList<>();
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            failures.addAll(new RandomHistory(seed).findWrongCredits());
+            failures.addAll(new RandomHistory(seed, declaresSources).findWrongCredits());
         }
         assertThat(failures).isEmpty();
     }
@@ -45,10 +48,13 @@ class RedlineCreditsPropertyTest {
         private final List<String> steps = new ArrayList<>();
         private int wordCount;
 
-        RandomHistory(int seed) {
+        RandomHistory(int seed, boolean declaresSources) {
             random = new SplittableRandom(seed);
             characters.addAll(createWords("creator", 14));
             draft = new Draft(joinText(characters) + "¶");
+            if (declaresSources) {
+                draft.declareEdits();
+            }
             steps.add("seed=" + seed);
             for (int step = random.nextInt(2, 8); step > 0; step--) {
                 versions.add(new Version(draft.history.getSeq(), List.copyOf(characters)));
@@ -81,9 +87,11 @@ class RedlineCreditsPropertyTest {
                     replaceRange(user, wordEnd - (shortens ? 1 : 0), wordEnd, createText(user, shortens ? "" : "s"));
                 }
                 case 4 -> {
+                    Address source = Address.inVersion(draft.history.getSeq(), start, skipWords(start, 3) - start);
                     List<TaggedCharacter> cut = replaceRange(user, start, skipWords(start, 3), List.of());
                     addEditor(user, cut);
                     int target = selectWordStart();
+                    draft.declareSources(source);
                     replaceRange(user, target, target, cut);
                 }
                 default -> toggleStrike(user, start, end);
@@ -105,6 +113,7 @@ class RedlineCreditsPropertyTest {
             int start = selectWordStart();
             int end = skipWords(start, random.nextInt(1, 4));
             List<TaggedCharacter> removed = List.copyOf(characters.subList(start, end));
+            Address source = Address.inVersion(draft.history.getSeq(), start, end - start);
             String typed = "";
             switch (random.nextInt(4)) {
                 case 0 -> draft.pressKeys(user, end, "<".repeat(end - start));
@@ -129,6 +138,7 @@ class RedlineCreditsPropertyTest {
                 addEditor(neighbour, replaceRange(neighbour, previousStart, start, word));
                 start = previousStart + word.size();
             }
+            draft.declareSources(source);
             replaceRange(user, start, start + typed.length(), removed);
         }
 
@@ -153,38 +163,58 @@ class RedlineCreditsPropertyTest {
             return versions.stream()
                     .filter(from -> {
                         List<Passage> passages = draft.readPassages(from.seq);
-                        return hasWrongCredit(passages, Passage.Type.INSERTED, from.characters)
-                                || hasWrongCredit(passages, Passage.Type.DELETED, characters);
+                        return hasWrongCredit(passages, from.characters);
                     })
                     .map(from -> steps + " from=" + from.seq + ": " + draft.formatRedline(from.seq))
                     .toList();
         }
 
-        /** The passages that are not of {@code absentType} cover {@code version}. */
-        private boolean hasWrongCredit(List<Passage> passages, Passage.Type absentType, List<TaggedCharacter> version) {
-            int index = 0;
+        /** An inserted passage may name those who formatted the text that it replaces. */
+        private boolean hasWrongCredit(List<Passage> passages, List<TaggedCharacter> earlier) {
+            int earlierIndex = 0;
+            int laterIndex = 0;
+            Set<String> replacedFormatters = new HashSet<>();
             for (Passage passage : passages) {
-                int start = index;
-                index += passage.type() == absentType ? 0 : passage.content().getInsertedLength();
+                int length = passage.content().getInsertedLength();
+                List<TaggedCharacter> covered = new ArrayList<>();
                 if (passage.type() == Passage.Type.UNCHANGED) {
+                    earlierIndex += length;
+                    laterIndex += length;
+                    replacedFormatters.clear();
                     continue;
                 }
+                if (passage.type() != Passage.Type.INSERTED) {
+                    covered.addAll(earlier.subList(earlierIndex, earlierIndex + length));
+                    earlierIndex += length;
+                }
+                if (passage.type() != Passage.Type.DELETED) {
+                    covered.addAll(characters.subList(laterIndex, laterIndex + length));
+                    laterIndex += length;
+                }
+                if (passage.type() == Passage.Type.DELETED) {
+                    covered.forEach(character -> replacedFormatters.addAll(character.formatters));
+                } else if (passage.type() == Passage.Type.FORMATTED) {
+                    replacedFormatters.clear();
+                }
                 if (passage.user().startsWith("undoer")
-                        || !version.subList(start, index).stream()
-                                .allMatch(character -> character.value == ' ' || allowsCredit(character, passage))) {
+                        || !covered.stream()
+                                .allMatch(character -> character.value == ' '
+                                        || allowsCredit(character, passage, replacedFormatters))) {
                     return true;
                 }
             }
             return false;
         }
 
-        private boolean allowsCredit(TaggedCharacter character, Passage passage) {
+        private boolean allowsCredit(TaggedCharacter character, Passage passage, Set<String> replacedFormatters) {
             Set<String> users = passage.type() == Passage.Type.FORMATTED ? character.formatters : character.editors;
             return (users.contains(passage.user()) || restorers.contains(passage.user()))
                     && !(passage.type() == Passage.Type.DELETED
                             && passage.user().equals("creator"))
                     && passage.formatUsers().values().stream()
-                            .allMatch(user -> character.formatters.contains(user) || restorers.contains(user));
+                            .allMatch(user -> character.formatters.contains(user)
+                                    || restorers.contains(user)
+                                    || replacedFormatters.contains(user));
         }
 
         private int selectWordStart() {

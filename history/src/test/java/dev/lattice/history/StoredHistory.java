@@ -2,7 +2,10 @@ package dev.lattice.history;
 
 import dev.lattice.log.LogEntry;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.MemoryBudget;
@@ -44,9 +47,14 @@ final class StoredHistory {
     }
 
     void addEdit(String user, String clientId, long clientSeq, Delta edit) {
+        addEdit(user, clientId, clientSeq, edit, Provenance.NONE);
+    }
+
+    void addEdit(String user, String clientId, long clientSeq, Delta edit, Provenance provenance) {
         seq++;
-        addRecord(new LogRecord.Edit(
-                DOCUMENT_ID, seq, new Entry(user, clientId, clientSeq, 1000 * seq, DeltaCodec.encode(edit)).toBytes()));
+        byte[] entry = new Entry(user, clientId, clientSeq, 1000 * seq, DeltaCodec.encode(edit)).toBytes();
+        addRecord(
+                new LogRecord.Edit(DOCUMENT_ID, seq, entry, Schema.INITIAL_VERSION, Originals.NONE, provenance, false));
     }
 
     DocumentReader createReader() {

@@ -139,7 +139,8 @@ class VersionComparisonTest {
     private String createText(String user, int length) {
         var text = new StringBuilder();
         while (text.length() < length) {
-            char unit = (char) ('一' + inserters.size());
+            // None of these ideographs is a numeral, so each is a word.
+            char unit = (char) ('㐀' + inserters.size());
             inserters.put(unit, user);
             text.append(unit);
         }

@@ -72,7 +72,7 @@ public final class DocumentChecker {
                 log.checkEntry(edit.seq(), edit.entry());
                 if (edit.entry().user().startsWith(userPrefix)) {
                     lastRunSeq = edit.seq();
-                    runEntryCount++;
+                    runEntryCount += TypingRecord.isRepair(edit.entry().clientId()) ? 0 : 1;
                 } else if (edit.seq() > 1) {
                     hasForeignEdits = true;
                 }
