@@ -95,6 +95,14 @@ public final class ConflictDetector {
                     log, batch.stream().mapToLong(this::findOldestSeq).min().orElseThrow());
             for (LoggedEdit edit : batch) {
                 resolveConcurrentSources(log, edit);
+                if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH
+                        && ActionReader.getDeclaration(edit).isOpaque()) {
+                    // It may bring back disputed text that was deleted before the window.
+                    extendWindow(
+                            log,
+                            store.findOldestDeletionSeq(
+                                    edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT)));
+                }
                 checker.applyEdit(edit, false, true);
             }
         }

@@ -57,6 +57,15 @@ final class DisputeStore {
         return !disputes.isEmpty() || !oldRuns.isEmpty();
     }
 
+    /** Returns the earliest version from {@code minSeq} on that precedes a deletion of disputed text, or else the window's base. */
+    long findOldestDeletionSeq(long minSeq) {
+        return oldRuns.stream()
+                .mapToLong(Run::seq)
+                .filter(seq -> seq >= minSeq)
+                .min()
+                .orElse(window.baseSeq);
+    }
+
     List<Passage> listPassages() {
         if (listedSeq != window.getHeadSeq() || listedRevision != disputes.getRevision()) {
             passages = new Passages(window, disputes, window.getHead(), storedWordings).listPassages();

@@ -28,6 +28,7 @@ final class EditChecker {
     long forgottenSeq;
 
     private final ActionReader actions;
+    private final UndeclaredMoves moves;
     private final Touches touches;
     private final CollisionRules rules;
     private final WrittenText writtenText;
@@ -38,6 +39,7 @@ final class EditChecker {
         disputes = new Disputes(window, revision);
         repairs = new Repairs(window);
         actions = new ActionReader(window);
+        moves = new UndeclaredMoves(window);
         touches = new Touches(window);
         rules = new CollisionRules(window, disputes);
         writtenText = new WrittenText(window, disputes);
@@ -61,7 +63,9 @@ final class EditChecker {
         Edit edit = window.startEdit(logged, changes);
         textLength += edit.insertedText.length();
         long readableSeq = ActionReader.limitReadableSeq(declaration.firstReadableSeq(), edit);
-        var identities = new Identities(window, edit, references.sources(), readableSeq, forgottenSeq);
+        var identities = declaration.isOpaque() && references.sources().isEmpty()
+                ? new Identities(window, edit, moves.deriveSources(edit, changes), 0, forgottenSeq)
+                : new Identities(window, edit, references.sources(), readableSeq, forgottenSeq);
         if (identities.unresolvedSeq != Long.MAX_VALUE) {
             unresolvedSeqs.put(edit.seq, identities.unresolvedSeq);
         }

@@ -93,6 +93,25 @@ class ConflictScenarioTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"UNDECLARED_STREAM, true", "REQUEST, true", "STREAM_AT_LEVEL_4, false", "REQUEST_AT_LEVEL_4, false"})
+    void followsAConflictThatAnUndeclaringClientCutsAndPastes(Channel channel, boolean hasFailover) {
+        var fixture = ConflictFixture.createWithConflict(channel);
+        fixture.replaceText("carol", 3, " 300500", "");
+        assertThat(fixture.listConflicts("")).isEmpty();
+        if (hasFailover) {
+            fixture.node.runForMillis(15_000);
+            fixture.failOver();
+        }
+        fixture.replaceText("dave", 4, "Pay[]", " 300500");
+        fixture.node.runForMillis(2000);
+
+        fixture.replaceText("carol", 5, "now[]", " 300500");
+        fixture.node.runForMillis(15_000);
+
+        assertThat(fixture.readMarkedText()).isEqualTo("Pay 300500 now <300500>");
+    }
+
+    @ParameterizedTest
     @EnumSource
     void marksAnInsertInAConcurrentStrikethrough(Channel channel) {
         var fixture = new ConflictFixture(channel, "It shall pay. End");

@@ -15,6 +15,9 @@ final class EditRecorder {
     private final ClusterLevel clusterLevel;
     private final RecentChanges recentChanges;
 
+    /** An edit that has not seen this entry may touch characters which it has moved away. */
+    private long lastMoveSeq;
+
     EditRecorder(DocumentLog log, ClusterLevel clusterLevel) {
         this.log = log;
         this.clusterLevel = clusterLevel;
@@ -32,26 +35,34 @@ final class EditRecorder {
         // Below feature level 5, only its originals keep the first base of a rebased edit.
         boolean hasReferences =
                 !declaration.references().isEmpty() || !originals.isEmpty() || (isDeclared && submission.isRestore());
+        // The check takes such an insert for a paste if it equals a deletion.
+        boolean mayReturnDispute = declaration.isOpaque()
+                && delta.getInsertedLength() > 1
+                && (log.getCommittedHead().conflicts().hasHadConflicts() || log.hasPendingCheck());
         boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
         boolean isConcurrent =
                 !isOnlyAuthor && recentChanges.hasOtherClientAfter(submission.client(), declaration.seenSeq());
-        boolean isLocal = !hasReferences && !accepted.isTrimmed() && delta.getFormattedLength() == 0;
+        lastMoveSeq = hasReferences || mayReturnDispute ? seq : lastMoveSeq;
+        boolean isLocal =
+                declaration.seenSeq() >= lastMoveSeq && !accepted.isTrimmed() && delta.getFormattedLength() == 0;
         boolean mayCollide = isConcurrent
                 && (!isLocal || recentChanges.hasNearChange(submission.client(), declaration.seenSeq(), delta));
         recentChanges.addEntry(submission.client(), seq, delta, isLocal);
 
         Provenance provenance = Provenance.NONE;
         if (isDeclared) {
-            boolean isDeclaredDeletion = !declaration.isOpaque() && delta.getLengthChange() < delta.getInsertedLength();
+            boolean isKeystroke =
+                    delta.getInsertedLength() <= 1 && delta.getLengthChange() == delta.getInsertedLength();
             // Any other declaration says no more than its absence.
-            if (isConcurrent || hasReferences || isDeclaredDeletion) {
+            if (isConcurrent || hasReferences || mayReturnDispute || !(declaration.isOpaque() || isKeystroke)) {
                 provenance = new Provenance(declaration.encode(), originals);
             }
             originals = Originals.NONE;
-        } else if (mayCollide && submission.pipelined() && clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS)) {
-            originals = submission.originals().withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
+        } else if (((mayCollide && submission.pipelined()) || mayReturnDispute)
+                && clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS)) {
+            originals = originals.withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
         }
-        boolean needsCheck = isDeclared ? mayCollide || hasReferences : !originals.isEmpty();
+        boolean needsCheck = isDeclared ? mayCollide || hasReferences || mayReturnDispute : !originals.isEmpty();
         return new LogRecord.Edit(
                 log.getDocumentId(),
                 seq,
@@ -65,6 +76,8 @@ final class EditRecorder {
     /** The original of a request adds nothing to a declaration, nor to an entry that directly follows its base. */
     private static Originals selectOriginals(Submission submission, long seq, boolean isDeclared) {
         boolean isOvertaken = submission.rebaseCount() > 0 || submission.baseSeq() < seq - 1;
-        return submission.pipelined() || (isOvertaken && !isDeclared) ? submission.originals() : Originals.NONE;
+        return submission.pipelined() || (isOvertaken && !isDeclared)
+                ? submission.originals()
+                : new Originals(Originals.NONE.encoded(), submission.originals().firstReadableSeq());
     }
 }
