@@ -201,7 +201,7 @@ export class ConflictList {
         const newUsers = mark.users.filter((other) => !knownUsers.includes(other));
         if (newUsers.length > 0) this.#overlapUsers.set(mark.id, newUsers.findLast((other) => other !== user) ?? user);
       }
-      const texts = mark.wordings.map(({ content }) => getRunText(content.ops));
+      const texts = this.#listOtherWordingTexts(mark);
       return { ...mark, marksSeq: seq, wordingTexts: texts.length > 0 ? texts : (previous?.wordingTexts ?? []) };
     });
     for (const id of removedIds ?? [...this.#marks.keys()]) this.#marks.delete(id);
@@ -211,6 +211,15 @@ export class ConflictList {
         this.#ownChanges.delete(id);
     }
     this.#reportChange();
+  }
+
+  /** An edit that merely returns to the merged text decides nothing, even if that is a wording. */
+  #listOtherWordingTexts(mark: Mark): string[] {
+    if (mark.wordings.length === 0) return [];
+    const current = { ...mark };
+    this.#state.recentEntries.advanceItem(current, advanceMark);
+    const text = getRunText(this.#copy.readStoredRange(current.start, current.end));
+    return mark.wordings.map(({ content }) => getRunText(content.ops)).filter((wordingText) => wordingText !== text);
   }
 
   #getLocalRange(mark: Mark): Range {

@@ -18,6 +18,7 @@ import { SyncState, type PendingEdit } from "../sync/sync-state.js";
 import type * as Api from "../types.js";
 import { Emitter } from "../util/emitter.js";
 import { InitialLoad } from "./initial-load.js";
+import { orderLastLineInserts } from "./last-line-order.js";
 import { LazyChange } from "./lazy-change.js";
 import { LocalCopy } from "./local-copy.js";
 import { LocalEditor } from "./local-editor.js";
@@ -295,6 +296,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   prepareRemoteEntry(logged: Edit): void {
+    if (orderLastLineInserts(this.#state, this.#copy, logged)) void this.#recordWriter?.requestWrite();
     this.#editor.lineFormats.prepareEntry(logged);
   }
 

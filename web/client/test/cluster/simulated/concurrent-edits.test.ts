@@ -239,6 +239,33 @@ describe("an editor's edit past changes that it has not displayed", () => {
   });
 });
 
+describe("words that are appended to the last line, beside another user's new line,", () => {
+  it.for([
+    { own: " due", other: "\nTerm" },
+    { own: "\nTerm", other: " due" },
+  ])("stay in their line if $own is typed offline", async ({ own, other }) => {
+    const scenario = await Scenario.open("Fee\n");
+    await scenario.cluster.waitFor(scenario.typeKeys("alice", 3, "s"));
+    await scenario.runSteps([], "alice disconnect");
+    void scenario.typeKeys("alice", 4, own);
+    void scenario.typeKeys("bob", 4, other);
+    await scenario.runSteps([], "alice reconnect");
+    expect(await scenario.readOutcome()).toEqual({ text: "Fees due\nTerm\n", marks: [] });
+  });
+
+  it("stay in their line if they start a run offline", async () => {
+    const scenario = await Scenario.open("Fees\n");
+    await scenario.mergeOffline("Fees[| due]", "Fees[|\nTerm]");
+    expect(await scenario.readOutcome()).toEqual({ text: "Fees due\nTerm\n", marks: [] });
+  });
+
+  it("are marked if both edits were already sent", async () => {
+    const scenario = await Scenario.open("Fees\n");
+    await scenario.runSteps(["alice Fees[|\nTerm]", "bob Fees[| due]"]);
+    await scenario.expectMark("Term due");
+  });
+});
+
 describe("a line format beside a concurrent split", () => {
   it("is marked if the copy that splits does not repair it", async () => {
     const scenario = await Scenario.open("Fees\nEnd\n");

@@ -105,7 +105,7 @@ it("a choice made offline hides the conflict, and its undo shows it again", asyn
 });
 
 it("a script resolves a conflict as soon as it is listed", async () => {
-  const scenario = await Scenario.open("Pay 250 now.\n", { latencyMillis: 5 });
+  const scenario = await Scenario.open("Pay 250 now.\n", { latencyMillis: 10 });
   const { alice } = scenario;
   alice.on("conflicts", () => {
     for (const { id, wordings } of alice.getConflicts())

@@ -2,19 +2,17 @@
 import { expect, it } from "vitest";
 import { useSimulator } from "../../support/simulation/scenario.js";
 import { Schedule } from "../../support/simulation/schedule.js";
+import { searchSeeds } from "../../support/simulation/search.js";
 
 const getSimulator = useSimulator();
-const SEED_COUNT = 50;
 
-it.for([1, 51, 101, 151])("leaves no fault unmarked in the random schedules from seed %i", async (firstSeed) => {
-  let faultCount = 0;
-  for (let seed = firstSeed; seed < firstSeed + SEED_COUNT; seed++) {
-    const { misses, counts } = await new Schedule(seed).run(getSimulator());
-    expect(misses, `seed=${seed}`).toEqual([]);
-    faultCount += counts.versionsWithFault!;
-  }
-  expect(faultCount).toBeGreaterThan(SEED_COUNT / 2);
-});
+it("leaves no fault unmarked in 300 random schedules", async () => {
+  const failures: string[] = [];
+  const totals = await searchSeeds(getSimulator(), 1, 300, (description) => failures.push(description));
+  expect(failures).toEqual([]);
+  expect(totals.versionsWithFault).toBeGreaterThan(200);
+  expect(totals.failovers).toBeGreaterThan(20);
+}, 600_000);
 
 it("repeats a schedule exactly, client IDs included", async () => {
   const traces: string[][] = [[], []];

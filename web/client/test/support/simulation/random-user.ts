@@ -1,6 +1,6 @@
 import { Delta } from "../../../src/delta/delta.js";
 import type { Range } from "../../../src/delta/hunks.js";
-import type { LatticeDocument, SubmitOptions } from "../../../src/types.js";
+import type { Conflict, LatticeDocument, SubmitOptions } from "../../../src/types.js";
 import { getDeltaText } from "../fake-log.js";
 import { MemoryStore } from "../memory-store.js";
 import { describeAction, listFragments, type ActionContext, type Fragments } from "./safety-oracle.js";
@@ -35,6 +35,10 @@ export class RandomUser {
   /** The entry that deleted the letter before the caret. */
   #lostNeighborSeq = 0;
   #runSeenSeq = 0;
+  #openStep: ExpectedStep | null = null;
+  #text = "";
+  /** The last that each conflict has offered. */
+  readonly #wordingTexts = new Map<string, string[]>();
 
   constructor(
     readonly schedule: Schedule,
@@ -50,18 +54,31 @@ export class RandomUser {
     this.#stacks = { undo: [], redo: [] };
     this.#displays = [{ timeMillis: -Infinity, seq: document.seq }];
     this.caretIndex = 0;
-    let text = document.getText();
+    this.#text = document.getText();
     document.on("change", ({ delta, seq, source }) => {
       if (source !== "remote") Object.assign(this.#stacks, { undo: [], redo: [] });
-      for (const letter of listInsertedText(delta)) this.#arrivalSeqs.set(letter, seq);
+      // A second copy does not make the first one new, unless it replaces that.
+      const remaining = getDeltaText(
+        new Delta().insert(this.#text).compose(new Delta(delta.ops.filter((op) => !op.insert))),
+      );
+      for (const letter of listInsertedText(delta)) if (!remaining.includes(letter)) this.#arrivalSeqs.set(letter, seq);
       this.#displays.push({ timeMillis: cluster.nowMillis, seq });
       const index = delta.transformPosition(this.caretIndex, true);
-      const neighbor = text[this.caretIndex - 1];
-      text = document.getText();
-      if (neighbor !== undefined && neighbor !== "\n" && text[index - 1] !== neighbor) this.#lostNeighborSeq = seq;
+      const neighbor = this.#text[this.caretIndex - 1];
+      this.#text = document.getText();
+      if (neighbor !== undefined && neighbor !== "\n" && this.#text[index - 1] !== neighbor)
+        this.#lostNeighborSeq = seq;
       this.caretIndex = delta.transformPosition(this.caretIndex, document.followsOwnTyping(index));
     });
-    this.#readText = () => (text = document.getText());
+    document.on("conflicts", () => {
+      for (const { id, wordings } of document.getConflicts()) {
+        if (wordings.length > 0)
+          this.#wordingTexts.set(
+            id,
+            wordings.map((wording) => wording.text),
+          );
+      }
+    });
   }
 
   /** Closes the tab without warning, and opens another, which recovers its edits. */
@@ -100,12 +117,13 @@ export class RandomUser {
     context: Partial<ActionContext> & { isBlind?: boolean } = {},
   ): Promise<void> {
     const content = this.document.getContents();
+    const conflicts = this.document.getConflicts();
     const { seenSeq = this.#getSeenSeq() } = context;
     if (options.undo === "step") this.#openStep = null;
     if (delta.invert(content).ops.length === 0) return;
     void this.document.submit(delta, this.#openStep === null ? { ...options, undo: "step" } : options);
     this.#recordStep(content, delta, seenSeq);
-    await this.#recordAction(content, delta, { ...context, seenSeq });
+    await this.#recordAction(content, delta, { ...context, seenSeq, dismissed: this.#findWording(conflicts, delta) });
   }
 
   async cutRange({ start, end }: Range): Promise<void> {
@@ -125,6 +143,7 @@ export class RandomUser {
 
   async applyStep(direction: "undo" | "redo"): Promise<void> {
     const content = this.document.getContents();
+    const conflicts = this.document.getConflicts();
     const [step, delta] = [this.#stacks[direction].pop(), this.document[direction]()];
     if ((step === undefined) !== (delta === null))
       throw new Error(`${this.name} has another number of steps to ${direction}`);
@@ -141,7 +160,12 @@ export class RandomUser {
     const inverse = { seenSeq, letters: listInsertedText(delta), oldFragments: listFragments(getDeltaText(content)) };
     this.#stacks[direction === "undo" ? "redo" : "undo"].push(inverse);
     this.caretIndex = 0;
-    await this.#recordAction(content, delta, { seenSeq, lostLetters, oldFragments });
+    await this.#recordAction(content, delta, {
+      seenSeq,
+      lostLetters,
+      oldFragments,
+      dismissed: this.#findWording(conflicts, delta),
+    });
   }
 
   /** Keeps the text of a conflict, or chooses one of its wordings. */
@@ -170,8 +194,20 @@ export class RandomUser {
     await schedule.restoreVersion(this.name, seq, baseSeq, content);
   }
 
-  #readText = () => "";
-  #openStep: ExpectedStep | null = null;
+  /** Returns the passage that `delta` has turned into one of its wordings, which the user thereby accepts. */
+  #findWording(conflicts: readonly Conflict[], delta: Delta): Range | undefined {
+    const result = this.document.getText();
+    for (const { id, text, ...range } of conflicts) {
+      for (const staysBefore of [true, false]) {
+        const start = delta.transformPosition(range.start, staysBefore);
+        const ends = [true, false].map((endStaysBefore) => delta.transformPosition(range.end, endStaysBefore));
+        const isWording = (passage: string) => passage !== text && this.#wordingTexts.get(id)?.includes(passage);
+        const end = ends.find((index) => isWording(result.slice(start, index)));
+        if (end !== undefined) return { start, end };
+      }
+    }
+    return undefined;
+  }
 
   #getSeenSeq(): number {
     const limitMillis = this.schedule.cluster.nowMillis - REACTION_MILLIS;
@@ -198,6 +234,7 @@ export class RandomUser {
   ): Promise<void> {
     const { schedule, document } = this;
     const action = describeAction(content, delta, {
+      screenSeq: document.seq,
       isSeen: (letter) => (this.#arrivalSeqs.get(letter) ?? 0) <= context.seenSeq,
       isOld: (letter) => schedule.isOldLetter(letter),
       ...context,
@@ -205,7 +242,8 @@ export class RandomUser {
     for (const letter of listInsertedText(delta)) this.#arrivalSeqs.delete(letter);
     schedule.markLettersAsOld(listInsertedText(delta));
     this.#lostNeighborSeq = 0;
-    schedule.traceEvent(`${this.name} at seq=${document.seq} seenSeq=${context.seenSeq}: ${this.#readText()}`);
+    this.#text = document.getText();
+    schedule.traceEvent(`${this.name} at seq=${document.seq} seenSeq=${context.seenSeq}: ${this.#text}`);
     // The store then has the edit, and so its clientSeq.
     await schedule.cluster.sleep(0);
     const record = this.#store.getStoredEdits().find(({ clientId }) => clientId === document.clientId);

@@ -23,6 +23,8 @@ type LetterEvent =
 /** What the oracle learns from one action of a user. */
 export interface Action {
   readonly seenSeq: number;
+  /** A user who accepts a passage has read it, however recent it is. */
+  readonly screenSeq: number;
   readonly writtenKeys: readonly string[];
   readonly events: readonly LetterEvent[];
   readonly dismissedLetters: string;
@@ -30,6 +32,7 @@ export interface Action {
 
 export interface ActionContext {
   readonly seenSeq: number;
+  readonly screenSeq: number;
   /** Whether the user has written `letter`, or can have reacted to its arrival. */
   isSeen(letter: string): boolean;
   /** Whether `letter` has been in a document or on a screen before. */
@@ -79,7 +82,7 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
   const events = listEvents(before, after, delta, context);
   const returned = new Set(events.flatMap(({ kind, letter }) => (kind === "return" ? letter : [])));
   const beforeFragments = listFragments(before.text);
-  const { dismissed = { start: 0, end: 0 }, oldFragments, seenSeq } = context;
+  const { dismissed = { start: 0, end: 0 }, oldFragments, seenSeq, screenSeq } = context;
   const writtenKeys: string[] = [];
   for (const [key, { start, end }] of listFragments(after.text)) {
     const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
@@ -89,7 +92,13 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     const isDismissed = context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end;
     if ((!isOld && isSeen) || isDismissed) writtenKeys.push(key);
   }
-  return { seenSeq, writtenKeys, events, dismissedLetters: after.text.slice(dismissed.start, dismissed.end) };
+  return {
+    seenSeq,
+    screenSeq,
+    writtenKeys,
+    events,
+    dismissedLetters: after.text.slice(dismissed.start, dismissed.end),
+  };
 }
 
 function listEvents(before: Screen, after: Screen, delta: Delta, context: ActionContext): LetterEvent[] {
@@ -140,10 +149,10 @@ export class SafetyOracle {
   /** `text` is version `seq`. */
   recordEntry(seq: number, clientId: string, actions: readonly Action[], text: string): void {
     for (const letter of listDuplicates(text)) this.#duplicatedLetters.add(letter);
-    for (const { seenSeq, writtenKeys, events, dismissedLetters } of actions) {
+    for (const { seenSeq, screenSeq, writtenKeys, events, dismissedLetters } of actions) {
       for (const key of writtenKeys) this.#writtenKeys.add(key);
       for (const letter of dismissedLetters) {
-        if ((this.#faultsByLetter.get(letter)?.seq ?? Infinity) <= seenSeq) this.#faultsByLetter.delete(letter);
+        if ((this.#faultsByLetter.get(letter)?.seq ?? Infinity) <= screenSeq) this.#faultsByLetter.delete(letter);
         this.#dismissedLetters.add(letter);
       }
       for (const event of events) this.#recordEvent(event, seq, clientId, seenSeq);

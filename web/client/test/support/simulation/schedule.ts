@@ -71,12 +71,12 @@ export class Schedule {
     this.#trace = trace;
   }
 
-  async run(simulator: SimulatorProcess): Promise<ScheduleResult> {
+  async run(simulator: SimulatorProcess, slot = 0): Promise<ScheduleResult> {
     const { random, seed } = this;
     const wordCount = 2 + random.drawInteger(5);
     const text = Array.from({ length: 2 + random.drawInteger(5) }, () => `${this.drawWords(wordCount)}\n`).join("");
     this.markLettersAsOld(text);
-    this.cluster = await SimulatedCluster.start(simulator, text, { seed });
+    this.cluster = await SimulatedCluster.start(simulator, text, { seed, slot });
     const entries = await this.cluster.waitFor(this.#runUsers());
     return { misses: this.#findMisses(entries), counts: this.#counts };
   }
@@ -105,11 +105,12 @@ export class Schedule {
 
   /** Prints the letters as others that are easier to tell apart. */
   traceEvent(line: string): void {
+    if (this.#trace === undefined) return;
     const readable = line.replace(/[가-힣]/g, (letter) => {
       const index = letter.charCodeAt(0) - FIRST_LETTER_CODE;
       return String.fromCharCode(index < 26 ? 0x61 + index : index < 52 ? 0x27 + index : 0x3dc + index);
     });
-    this.#trace?.(`${this.cluster.nowMillis} ${readable.replaceAll("\n", "|")}`);
+    this.#trace(`${this.cluster.nowMillis} ${readable.replaceAll("\n", "|")}`);
   }
 
   async editOverHttp(baseSeq: number, content: Delta): Promise<void> {
@@ -119,7 +120,7 @@ export class Schedule {
     this.recordAction(
       clientId,
       1,
-      describeAction(content, delta, { seenSeq: baseSeq, isSeen: () => true, isOld: () => false }),
+      describeAction(content, delta, { seenSeq: baseSeq, screenSeq: baseSeq, isSeen: () => true, isOld: () => false }),
     );
     this.markLettersAsOld(getDeltaText(content.compose(delta)));
     await this.cluster.sleep(this.random.drawInteger(1000));
@@ -145,7 +146,7 @@ export class Schedule {
     const profile = PROFILES[this.seed % PROFILES.length]!;
     const users: RandomUser[] = [];
     for (const name of ["A", "B", "C", "D"].slice(0, profile.name === "offline" ? 2 : 2 + random.drawInteger(3))) {
-      const link = new SimulatedLink(random.drawItem([5, 50, 200, 700]));
+      const link = new SimulatedLink(random.drawItem([10, 50, 200, 700]));
       const otherTab = users.length > 1 && random.drawInteger(4) === 0 ? users[0] : undefined;
       const clipboard: Clipboard = otherTab?.clipboard ?? { cut: null };
       users.push(new RandomUser(this, otherTab?.name ?? name, link, clipboard));
@@ -248,7 +249,13 @@ export class Schedule {
     const restore = this.#restores.get(entrySeq);
     if (restore === undefined) return [];
     const oldFragments = listFragments(getDeltaText(versions[restore.seq]!));
-    const context = { seenSeq: restore.baseSeq, isSeen: () => true, isOld: () => true, oldFragments };
+    const context = {
+      seenSeq: restore.baseSeq,
+      screenSeq: restore.baseSeq,
+      isSeen: () => true,
+      isOld: () => true,
+      oldFragments,
+    };
     return [describeAction(restore.content, restore.delta, context)];
   }
 

@@ -17,7 +17,7 @@ import type { SimulatorProcess } from "./simulator-process.js";
 const DOCUMENT_ID = "external";
 const GATEWAY_URLS = ["http://gateway-0", "http://gateway-1"];
 /** No link is faster, so either process may run this far ahead of the other. */
-const MIN_LATENCY_MILLIS = 5;
+const MIN_LATENCY_MILLIS = 10;
 const RETRY_DELAY_MILLIS = 200;
 const WAIT_TIMEOUT_MILLIS = 120_000;
 
@@ -58,6 +58,7 @@ export interface CopyOptions {
 export class SimulatedCluster {
   nowMillis = 0;
   readonly #simulator: SimulatorProcess;
+  readonly #slot: number;
   readonly #random: RandomEdits;
   /** In order of time. */
   readonly #timeouts: { readonly timeMillis: number; callback: (() => void) | null }[] = [];
@@ -65,19 +66,20 @@ export class SimulatedCluster {
   #commands: object[] = [];
   #serverMillis = 0;
 
-  private constructor(simulator: SimulatorProcess, seed: number) {
+  private constructor(simulator: SimulatorProcess, seed: number, slot: number) {
     this.#simulator = simulator;
+    this.#slot = slot;
     this.#random = new RandomEdits(seed);
   }
 
-  /** Replaces the previous cluster of `simulator`. */
+  /** Replaces the previous cluster in that `slot` of `simulator`. */
   static async start(
     simulator: SimulatorProcess,
     content: string | Delta,
-    { seed = 1, featureLevel = HIGHEST_FEATURE_LEVEL } = {},
+    { seed = 1, slot = 0, featureLevel = HIGHEST_FEATURE_LEVEL } = {},
   ): Promise<SimulatedCluster> {
-    await simulator.sendCall({ seed, featureLevel });
-    const cluster = new SimulatedCluster(simulator, seed);
+    await simulator.sendCall({ slot, seed, featureLevel });
+    const cluster = new SimulatedCluster(simulator, seed, slot);
     const delta = encodeDelta(typeof content === "string" ? new Delta().insert(content) : content);
     await cluster.waitFor(cluster.#sendRequest({ type: "create", user: "creator", delta }));
     return cluster;
@@ -192,6 +194,7 @@ export class SimulatedCluster {
       return true;
     }
     const call = {
+      slot: this.#slot,
       commands: this.#commands,
       untilMillis: nextMillis + MIN_LATENCY_MILLIS,
       lookaheadMillis: 2 * MIN_LATENCY_MILLIS,

@@ -13,10 +13,15 @@ export class SimulatorProcess {
     { stdio: ["pipe", "pipe", "inherit"] },
   );
   readonly #lines = createInterface({ input: this.#child.stdout })[Symbol.asyncIterator]();
+  #queuedCalls: string[] = [];
+  #sentCount = 0;
 
   async sendCall<Answer>(call: object): Promise<Answer> {
-    this.#child.stdin.write(`${JSON.stringify(call)}\n`);
+    this.#queuedCalls.push(`${JSON.stringify(call)}\n`);
+    this.#writeCalls();
     const line = await this.#lines.next();
+    this.#sentCount--;
+    this.#writeCalls();
     if (line.done) throw new Error(`The simulator has exited. Build ${JAR_PATH} with scripts/simulate.sh --version`);
     const answer = JSON.parse(line.value) as Answer & { error?: string };
     if (answer.error !== undefined) throw new Error(`The simulated cluster has failed: ${answer.error}`);
@@ -25,5 +30,12 @@ export class SimulatorProcess {
 
   close(): void {
     this.#child.stdin.end();
+  }
+
+  /** Concurrent clusters share a write, because waking the other process costs more than a call. */
+  #writeCalls(): void {
+    if (this.#sentCount > 0 || this.#queuedCalls.length === 0) return;
+    this.#sentCount = this.#queuedCalls.length;
+    this.#child.stdin.write(this.#queuedCalls.splice(0).join(""));
   }
 }

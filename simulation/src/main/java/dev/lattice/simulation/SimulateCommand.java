@@ -5,6 +5,7 @@ import ch.qos.logback.classic.LoggerContext;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.concurrent.Callable;
@@ -56,7 +57,7 @@ public final class SimulateCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException, ExecutionException, IOException {
         if (serves) {
             PipeServer.serveCalls(
-                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), System.out);
+                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), new OutputStreamWriter(System.out, StandardCharsets.UTF_8));
             return 0;
         }
         if (seed != null) {
