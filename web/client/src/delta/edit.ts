@@ -65,8 +65,11 @@ export class Edit {
     return edit;
   }
 
+  /** Composes halves, so that the cost is not quadratic in the number of edits. */
   static composeAll(edits: readonly Edit[]): Edit {
-    return edits.reduce((earlier, later) => earlier.compose(later), Edit.fromOps([]));
+    if (edits.length <= 1) return edits[0]?.clone() ?? Edit.fromOps([]);
+    const middle = edits.length >> 1;
+    return Edit.composeAll(edits.slice(0, middle)).compose(Edit.composeAll(edits.slice(middle)));
   }
 
   /**

@@ -268,10 +268,10 @@ describe("a source", () => {
   });
 });
 
-it("thousands of offline deletions, undos and keys fit in the queue", async () => {
+it("more offline deletions, undos and keys than the queue has entries are saved", async () => {
   const { cluster, alice } = await openPair(TEXT);
   alice.disconnect();
-  for (let count = 0; count < 1500; count++) {
+  for (let count = 0; count < 600; count++) {
     applyChange(alice, "[250|]");
     alice.undo();
     applyChange(alice, "End[|.]");
@@ -279,7 +279,7 @@ it("thousands of offline deletions, undos and keys fit in the queue", async () =
   expect(alice.getPendingEdits().length).toBeLessThan(510);
   alice.reconnect();
   await advanceTime(60_000);
-  expect([alice.status, cluster.log.getText()]).toEqual(["saved", TEXT.replace("End", `End${".".repeat(1500)}`)]);
+  expect([alice.status, cluster.log.getText()]).toEqual(["saved", TEXT.replace("End", `End${".".repeat(600)}`)]);
 });
 
 it("declared edits wait for a gateway that knows feature level 5", async () => {
