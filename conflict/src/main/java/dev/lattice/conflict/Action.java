@@ -1,9 +1,12 @@
 package dev.lattice.conflict;
 
+import java.util.List;
+
 /**
  * An edit as its author made it. An original gives an edit a second one.
  *
  * @param readableSeq the earliest version that the author may read, or 0 if that includes all that the action names
+ * @param changes as they apply to its screen
  * @param removed all that it deletes from its screen
  */
 record Action(
@@ -13,4 +16,5 @@ record Action(
         long readableSeq,
         boolean isOpaque,
         boolean isContinuation,
+        List<Change> changes,
         IdList removed) {}

@@ -25,11 +25,10 @@ final class ActionReader {
      * @param screen before the edit
      * @param isKnown false if the hunks are those of the logged entry, or concurrent entries precede the window
      */
-    record Result(Action action, IdRope screen, List<Hunk> hunks, boolean isKnown) {}
+    record DeclaredAction(Action action, IdRope screen, List<Hunk> hunks, boolean isKnown) {}
 
     private final Window window;
     private final Screens screens;
-    private List<Hunk> uncheckedHunks = List.of();
 
     ActionReader(Window window) {
         this.window = window;
@@ -67,9 +66,9 @@ final class ActionReader {
                 References.fromSources(sources));
     }
 
-    /** Every author may read the version that its edit applies to. */
+    /** Every author may read the version that its edit applies to, and the owner every version. */
     static long limitReadableSeq(long firstReadableSeq, Edit edit) {
-        return Math.min(firstReadableSeq, edit.seq - 1);
+        return edit.isRepair() ? 0 : Math.min(firstReadableSeq, edit.seq - 1);
     }
 
     static boolean isRestore(Edit edit) {
@@ -77,70 +76,70 @@ final class ActionReader {
     }
 
     /** Reads {@code edit}, which is the head. */
-    Result readAction(Edit edit, List<Change> loggedChanges, Declaration declaration) {
+    DeclaredAction readAction(Edit edit, Declaration declaration) {
         long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
         // Later entries are all its own, so they are on the screen as logged.
         boolean isAsLogged = screenSeq >= edit.foreignSeq;
         IdRope screen = screens.buildScreen(edit, isAsLogged ? edit.seq - 1 : screenSeq);
         Delta outline =
                 isAsLogged || declaration.outline() == null ? edit.delta : decodeOutline(declaration.outline(), edit);
-        Result result = screen == null || outline == null
-                ? null
-                : readOutline(edit, loggedChanges, declaration, screen, outline);
+        DeclaredAction result =
+                screen == null || outline == null ? null : readOutline(edit, declaration, screen, outline);
         if (result != null && outline != null && edit.screen != null) {
             screens.addEdit(edit, outline, declaration.isContinuation(), edit.screen);
             return result;
         }
         screens.skipEdit(edit);
         screen = window.getVersion(edit.seq - 1);
-        result = Objects.requireNonNull(readOutline(edit, loggedChanges, declaration, screen, edit.delta));
-        return new Result(result.action, screen, result.hunks, false);
+        result = Objects.requireNonNull(readOutline(edit, declaration, screen, edit.delta));
+        return new DeclaredAction(result.action, screen, result.hunks, false);
     }
 
-    /** Returns the hunks of the logged edits that the originals of {@code logged} declare again. */
-    List<Hunk> readOriginals(LoggedEdit logged, Edit reporter) {
-        List<Hunk> hunks = new ArrayList<>(0);
+    /** Returns the logged edits that the originals of {@code logged} declare on an earlier screen than before. */
+    List<DeclaredAction> readOriginals(LoggedEdit logged, Edit reporter) {
+        List<DeclaredAction> actions = new ArrayList<>(0);
         for (Original original : logged.originals()) {
             Client client =
                     original.clientId().isEmpty() ? reporter.client : new Client(logged.user(), original.clientId());
             long baseSeq = original.baseSeq();
-            boolean isInWindow = baseSeq >= window.baseSeq;
-            IdRope screen = isInWindow && baseSeq < reporter.seq ? window.getVersion(baseSeq) : null;
+            IdRope screen = baseSeq >= window.baseSeq && baseSeq < reporter.seq ? window.getVersion(baseSeq) : null;
             long readableSeq = logged.originalsReadableSeq() > baseSeq ? logged.originalsReadableSeq() : 0;
             long clientSeq = original.firstClientSeq();
             for (Original.Edit originalEdit : original.edits()) {
                 Edit edit = window.findEdit(client, clientSeq++);
-                if (edit != null && !isInWindow) {
-                    uncheckedHunks = new ArrayList<>(uncheckedHunks);
-                    uncheckedHunks.addAll(edit.hunks);
+                Action known = edit == null ? null : edit.action;
+                if (edit != null && known != null && baseSeq < window.baseSeq) {
+                    actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.hunks, false));
                     continue;
                 }
                 Delta outline =
                         edit == null || edit.seq <= baseSeq ? null : decodeOutline(originalEdit.outline(), edit);
-                if (edit == null || screen == null || outline == null) {
+                if (edit == null
+                        || known == null
+                        || screen == null
+                        || outline == null
+                        || !Screens.fitsScreen(outline, screen)) {
                     break;
                 }
-                long seenSeq = edit.hunks.isEmpty()
-                        ? baseSeq
-                        : Math.min(baseSeq, edit.hunks.get(0).action.seenSeq());
-                var declaration = new Declaration(
-                        baseSeq, seenSeq, null, true, originalEdit.continuation(), readableSeq, References.NONE);
-                Result result = readOutline(edit, Change.listChanges(edit.delta), declaration, screen, outline);
-                if (result == null) {
-                    break;
+                if (known.screenSeq() > baseSeq) {
+                    var declaration = new Declaration(
+                            baseSeq,
+                            Math.min(baseSeq, known.seenSeq()),
+                            null,
+                            known.isOpaque(),
+                            originalEdit.continuation(),
+                            readableSeq,
+                            References.NONE);
+                    DeclaredAction action = readOutline(edit, declaration, screen, outline);
+                    if (action == null) {
+                        break;
+                    }
+                    actions.add(action);
                 }
-                hunks.addAll(result.hunks);
-                screen = edit.screen;
+                screen = screen.applyDelta(outline, edit.inserted);
             }
         }
-        return hunks;
-    }
-
-    /** Returns, once, the hunks of originals that are older than the window. */
-    List<Hunk> pollUncheckedHunks() {
-        List<Hunk> hunks = uncheckedHunks;
-        uncheckedHunks = List.of();
-        return hunks;
+        return actions;
     }
 
     private @Nullable Delta decodeOutline(byte[] outline, Edit edit) {
@@ -158,17 +157,16 @@ final class ActionReader {
     }
 
     /** Sets the screen and the hunks of {@code edit}. Returns null if {@code outline} cannot have become the logged entry. */
-    private @Nullable Result readOutline(
-            Edit edit, List<Change> loggedChanges, Declaration declaration, IdRope screen, Delta outline) {
+    private @Nullable DeclaredAction readOutline(Edit edit, Declaration declaration, IdRope screen, Delta outline) {
         IdRope before = window.getVersion(edit.seq - 1);
         IdRope after = window.getVersion(edit.seq);
         boolean isAsLogged = screen == before && outline == edit.delta;
-        List<Change> changes = outline == edit.delta ? loggedChanges : Change.listChanges(outline);
+        List<Change> changes = outline == edit.delta ? edit.changes : Change.listChanges(outline);
         if (!isAsLogged && !Screens.fitsScreen(outline, screen)) {
             return null;
         }
         IdList removed = listRemoved(changes, screen);
-        if (!isAsLogged && !(removed.containsAll(listRemoved(loggedChanges, before)) && wereRemoved(removed))) {
+        if (!isAsLogged && !(removed.containsAll(listRemoved(edit.changes, before)) && wereRemoved(removed))) {
             return null;
         }
         References references = declaration.references();
@@ -186,14 +184,15 @@ final class ActionReader {
                 limitReadableSeq(declaration.firstReadableSeq(), edit),
                 declaration.isOpaque(),
                 declaration.isContinuation(),
+                changes,
                 removed.concat(lostRemovals));
         edit.screen = isAsLogged ? after : screen.applyDelta(outline, edit.inserted);
         var reader = new HunkReader(window, action);
         List<Hunk> hunks = reader.readHunks(changes, screen, edit.screen, lostNeighbor);
-        reader.addLoggedNeighbors(loggedChanges, before, after);
+        reader.addLoggedNeighbors(edit.changes, before, after);
         if (outline.getFormattedLength() == 0 && edit.delta.getFormattedLength() > 0) {
             hunks.addAll(reader.readHunks(
-                    loggedChanges.stream().filter(Change::isFormat).toList(), before, after, null));
+                    edit.changes.stream().filter(Change::isFormat).toList(), before, after, null));
         }
         if (!lostRemovals.isEmpty()) {
             hunks.add(new Hunk(action, -1));
@@ -204,7 +203,31 @@ final class ActionReader {
             hunks.get(hunks.size() - 1).formatted = lostFormats;
         }
         edit.hunks = hunks;
-        return new Result(action, screen, hunks, action.seenSeq() >= window.baseSeq);
+        edit.action = action;
+        edit.screenBefore = screen;
+        edit.isTyping = references.sources().isEmpty() && isTyping(action, hunks);
+        return new DeclaredAction(action, screen, hunks, action.seenSeq() >= window.baseSeq);
+    }
+
+    private boolean isTyping(Action action, List<Hunk> hunks) {
+        IdList removed = action.removed();
+        if (hunks.size() != 1
+                || hunks.get(0).screenChange == null
+                || removed.getLength() > ConflictDetector.MAX_WORD_LENGTH) {
+            return false;
+        }
+        for (int run = 0; run < removed.getRunCount(); run++) {
+            Edit origin = window.findEdit(Window.getOriginSeq(removed.getRunStart(run)));
+            if (origin == null
+                    || origin.client != action.edit().client
+                    || origin.seq <= action.seenSeq()
+                    || !origin.isTyping) {
+                return false;
+            }
+        }
+        String text = action.edit().insertedText;
+        boolean isKey = text.isEmpty() || text.length() == Character.charCount(text.codePointAt(0));
+        return isKey || action.isContinuation() || !removed.isEmpty();
     }
 
     private IdList listRemoved(List<Change> changes, IdRope base) {

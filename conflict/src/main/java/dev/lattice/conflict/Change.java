@@ -46,6 +46,24 @@ record Change(int index, int baseLength, int resultIndex, int insertOffset, int 
         return changes;
     }
 
+    /** Returns those of {@code changes} whose result is within {@code distance} of {@code resultIndex}. */
+    static List<Change> listNearChanges(List<Change> changes, int resultIndex, int distance) {
+        int first = 0;
+        for (int limit = changes.size(); first < limit; ) {
+            int middle = (first + limit) >>> 1;
+            if (changes.get(middle).getResultEndIndex() < resultIndex - distance) {
+                first = middle + 1;
+            } else {
+                limit = middle;
+            }
+        }
+        int end = first;
+        while (end < changes.size() && changes.get(end).resultIndex <= resultIndex + distance) {
+            end++;
+        }
+        return changes.subList(first, end);
+    }
+
     boolean isFormat() {
         return !format.isEmpty();
     }

@@ -69,9 +69,10 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
                 (output, run) -> output.writeVarint(seq - run.seq)
                         .writeVarint(run.index)
                         .writeVarint(run.length)
+                        .writeVarint(seq - run.dispute.firstSeq())
                         .writeVarint(seq - run.dispute.seq())
                         .writeVarint(run.dispute.labelOffset())
-                        .writeByte(run.dispute.kind().ordinal())
+                        .writeByte(run.dispute.faults())
                         .writeBoolean(run.dispute.isSeparator())
                         .writeList(
                                 run.dispute.parties(),
@@ -103,8 +104,9 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
                 fields.readVarint32(),
                 new Dispute(
                         seq - fields.readVarint(),
+                        seq - fields.readVarint(),
                         fields.readVarint(),
-                        Dispute.Kind.values()[fields.readByte()],
+                        fields.readByte(),
                         fields.readBoolean(),
                         fields.readList(list -> parties.get(list.readVarint32())))));
         Map<Long, StoredWordings> wordings = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package dev.lattice.conflict;
 
+import dev.lattice.conflict.EditChecker.Mode;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Conflict;
@@ -103,7 +104,7 @@ public final class ConflictDetector {
                             store.findOldestDeletionSeq(
                                     edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT)));
                 }
-                checker.applyEdit(edit, false, true);
+                checker.applyEdit(edit, Mode.CHECK);
             }
         }
     }
@@ -163,7 +164,10 @@ public final class ConflictDetector {
         Document content = baseSeq == seq ? checker.window.content : log.readContent(baseSeq);
         var replay = new EditChecker(new Window(baseSeq, content, work), getRevision());
         if (baseSeq < seq) {
-            log.visitEdits(baseSeq, seq, edit -> replay.applyEdit(edit, true, edit.seq() > repairedSeq));
+            log.visitEdits(
+                    baseSeq,
+                    seq,
+                    edit -> replay.applyEdit(edit, edit.seq() > repairedSeq ? Mode.FIND_DUPLICATES : Mode.REPLAY));
         }
         replay.forgottenSeq = checkpoint.forgottenSeq();
         checker = replay;

@@ -5,27 +5,32 @@ import java.util.List;
 /**
  * Why a run of characters is marked.
  *
+ * @param firstSeq the first entry that disputed them
  * @param seq the last entry that disputed them
  * @param labelOffset an ID plus this is the character's label. A conflict's ID is the lowest label of its newest characters
+ * @param faults a set of the bits below. Without any, the characters only extend the passage of an adjacent fault
  * @param isSeparator whether they are only a space or punctuation beside the disputed text
  */
-record Dispute(long seq, long labelOffset, Kind kind, boolean isSeparator, List<Party> parties) {
-    /** What ends a dispute apart from a dismissal, from the weakest to the strongest. */
-    enum Kind {
-        /** Users typed at one index. It ends in each word that reads as one of them typed it. */
-        TYPING,
-        /** Changes adjoin. It ends if the passage reads as one author wrote it. */
-        ADJACENCY,
-        /** A change was lost, reverted or repeated, which the text does not show. */
-        LOSS;
+record Dispute(long firstSeq, long seq, long labelOffset, int faults, boolean isSeparator, List<Party> parties) {
+    static final int NO_FAULT = 0;
 
-        Kind selectStronger(Kind other) {
-            return compareTo(other) >= 0 ? this : other;
-        }
+    /** A change was overridden, reverted, repeated or not checked. Only a dismissal ends this. */
+    static final int LOST_CHANGE = 1;
+
+    /** Nobody wrote the character between its two neighbors. */
+    static final int UNWRITTEN_TRIPLE = 2;
+
+    /** Nobody wrote the character's word. */
+    static final int UNWRITTEN_WORD = 4;
+
+    Dispute withoutFault(int fault) {
+        return (faults & fault) == 0
+                ? this
+                : new Dispute(firstSeq, seq, labelOffset, faults & ~fault, isSeparator, parties);
     }
 
     /** Returns this dispute for a run that starts at {@code newStartId} instead of {@code startId}. */
     Dispute moveRun(long startId, long newStartId) {
-        return new Dispute(seq, labelOffset + startId - newStartId, kind, isSeparator, parties);
+        return new Dispute(firstSeq, seq, labelOffset + startId - newStartId, faults, isSeparator, parties);
     }
 }

@@ -76,7 +76,7 @@ final class DisputeStore {
     }
 
     List<OpenConflict> listConflicts() {
-        var reader = new Wordings(window);
+        var reader = new Wordings(window, disputes);
         List<OpenConflict> conflicts = new ArrayList<>();
         long remainingBytes = MAX_WORDING_BYTES;
         for (Passage passage : listPassages()) {
@@ -92,10 +92,7 @@ final class DisputeStore {
                     passage.start(),
                     passage.end(),
                     passage.lastSeq(),
-                    passage.parties().stream()
-                            .map(party -> party.client().user())
-                            .distinct()
-                            .toList(),
+                    listUsers(passage),
                     remainingBytes < 0 && stored == null ? List.of() : wordings));
         }
         return conflicts;
@@ -112,7 +109,13 @@ final class DisputeStore {
         int firstIndex = Math.max(0, Math.min(start, version.getLength() - 1));
         List<Party> parties = Party.mergeParties(
                 List.of(), mark.users().stream().map(Party::fromUser).toList());
-        disputes.addMark(version.slice(firstIndex, Math.max(end, firstIndex + 1)), mark.id(), parties);
+        IdList ids = version.slice(firstIndex, Math.max(end, firstIndex + 1));
+        Passage known = content == null ? findSameMerge(ids, mark) : null;
+        if (known != null) {
+            disputes.joinPassage(ids, known, parties);
+            return;
+        }
+        disputes.addMark(ids, mark.id(), parties);
         if (content != null && mark.start() <= mark.end() && mark.end() <= content.getLength()) {
             List<Wording> wordings = mark.wordings().stream()
                     .map(wording -> new Wording(wording.user(), wording.content(), Set.copyOf(readers)))
@@ -121,15 +124,60 @@ final class DisputeStore {
         }
     }
 
-    boolean dismissConflict(long conflictId, long marksSeq) {
-        for (Passage passage : listPassages()) {
-            if (passage.id() == conflictId) {
-                IdList ids = window.getHead().slice(passage.outerStart(), passage.outerEnd());
-                disputes.removeDisputes(ids, dispute -> dispute.seq() <= marksSeq);
-                return true;
+    /** Returns the conflict that {@code mark} overlaps and is no newer than, or to which it adds neither text nor a user. */
+    private @Nullable Passage findSameMerge(IdList ids, Conflict mark) {
+        boolean[] isDisputed = {false};
+        disputes.runs.visitRuns(ids, (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
+        for (Passage passage : isDisputed[0] ? listPassages() : List.<Passage>of()) {
+            IdList shared = window.getHead()
+                    .slice(passage.outerStart(), passage.outerEnd())
+                    .intersect(ids);
+            boolean addsNothing =
+                    shared.getLength() == ids.getLength() && listUsers(passage).containsAll(mark.users());
+            if (!shared.isEmpty() && (passage.lastSeq() >= mark.seq() || addsNothing)) {
+                return passage;
             }
         }
-        return false;
+        return null;
+    }
+
+    private static List<String> listUsers(Passage passage) {
+        return passage.parties().stream()
+                .map(party -> party.client().user())
+                .distinct()
+                .toList();
+    }
+
+    boolean dismissConflict(long conflictId, long marksSeq) {
+        Passage passage = findPassage(conflictId);
+        if (passage != null) {
+            IdList ids = window.getHead().slice(passage.outerStart(), passage.outerEnd());
+            disputes.removeDisputes(ids, dispute -> dispute.seq() <= marksSeq);
+        }
+        return passage != null;
+    }
+
+    /** A conflict's ID changes if the character with that label is deleted. The old one still names what remains beside the deletion. */
+    private @Nullable Passage findPassage(long conflictId) {
+        for (Passage passage : listPassages()) {
+            if (passage.id() == conflictId) {
+                return passage;
+            }
+        }
+        List<Passage> remainders = new ArrayList<>();
+        disputes.runs.visitAll((startId, endId, dispute) -> {
+            long id = dispute == null ? -1 : conflictId - dispute.labelOffset();
+            Removal removal = id >= startId && id < endId ? window.removals.get(id) : null;
+            if (dispute != null && removal != null && removal.isAbsent()) {
+                listPassages().stream()
+                        .filter(passage -> passage.lastSeq() == dispute.seq()
+                                && window.getHead()
+                                        .slice(passage.outerStart(), passage.outerEnd() + 1)
+                                        .contains(removal.successorId()))
+                        .forEach(remainders::add);
+            }
+        });
+        return remainders.isEmpty() ? null : remainders.get(0);
     }
 
     Checkpoint createCheckpoint(long forgottenSeq) {
@@ -141,7 +189,13 @@ final class DisputeStore {
                     new Run(seq, run.index(), run.length(), run.dispute().moveRun(run.startId(), 0))));
         } else {
             for (Passage passage : listPassages()) {
-                var dispute = new Dispute(passage.lastSeq(), passage.id(), Dispute.Kind.LOSS, false, passage.parties());
+                var dispute = new Dispute(
+                        passage.lastSeq(),
+                        passage.lastSeq(),
+                        passage.id(),
+                        Dispute.LOST_CHANGE,
+                        false,
+                        passage.parties());
                 runs.add(new Run(seq, passage.start(), Math.max(1, passage.end() - passage.start()), dispute));
             }
         }

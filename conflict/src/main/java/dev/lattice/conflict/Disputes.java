@@ -1,6 +1,6 @@
 package dev.lattice.conflict;
 
-import dev.lattice.conflict.Dispute.Kind;
+import dev.lattice.conflict.Identities.Repetition;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,17 +36,22 @@ final class Disputes {
     }
 
     /** Disputes {@code ids} for the head entry. A copy stands in for a character that is deleted. */
-    void addDispute(IdList ids, Kind kind, boolean isSeparator, List<Party> parties) {
+    void addDispute(IdList ids, int faults, boolean isSeparator, List<Party> parties) {
+        if (ids.isEmpty()) {
+            return;
+        }
         if (labeledSeq != window.getHeadSeq()) {
             labeledSeq = window.getHeadSeq();
             nextLabel = labeledSeq * LABELS_PER_ENTRY;
         }
-        runs.updateRuns(ids.concat(listCopies(ids)), (startId, endId, old) -> {
-            boolean isLabeled = old != null && old.seq() == labeledSeq;
-            long labelOffset = old != null && isLabeled ? old.labelOffset() : nextLabel - startId;
-            nextLabel += isLabeled ? 0 : endId - startId;
-            return mergeDisputes(old, new Dispute(labeledSeq, labelOffset, kind, isSeparator, parties));
-        });
+        runs.updateRuns(
+                (faults & Dispute.LOST_CHANGE) == 0 ? ids : ids.concat(listCopies(ids)), (startId, endId, old) -> {
+                    boolean isLabeled = old != null && old.seq() == labeledSeq;
+                    long labelOffset = old != null && isLabeled ? old.labelOffset() : nextLabel - startId;
+                    nextLabel += isLabeled ? 0 : endId - startId;
+                    return mergeDisputes(
+                            old, new Dispute(labeledSeq, labeledSeq, labelOffset, faults, isSeparator, parties));
+                });
         for (Party party : parties) {
             Edit edit = window.findEdit(party.editSeq());
             if (edit != null) {
@@ -55,11 +60,23 @@ final class Disputes {
         }
     }
 
+    /** Adds {@code ids} to {@code passage}, which keeps its ID. */
+    void joinPassage(IdList ids, Passage passage, List<Party> parties) {
+        long[] label = {passage.id() + LABELS_PER_ENTRY / 2};
+        runs.updateRuns(ids, (startId, endId, old) -> {
+            long seq = old == null ? passage.lastSeq() : old.seq();
+            long labelOffset = old == null ? label[0] - startId : old.labelOffset();
+            label[0] += endId - startId;
+            return mergeDisputes(old, new Dispute(seq, seq, labelOffset, Dispute.LOST_CHANGE, false, parties));
+        });
+    }
+
     /** Disputes {@code ids} for a mark, whose first character gets the label {@code markId}. */
     void addMark(IdList ids, long markId, List<Party> parties) {
         long[] label = {markId};
         runs.updateRuns(ids, (startId, endId, old) -> {
-            var dispute = new Dispute(window.getHeadSeq(), label[0] - startId, Kind.LOSS, false, parties);
+            var dispute = new Dispute(
+                    window.getHeadSeq(), window.getHeadSeq(), label[0] - startId, Dispute.LOST_CHANGE, false, parties);
             label[0] += endId - startId;
             return mergeDisputes(old, dispute);
         });
@@ -70,9 +87,10 @@ final class Disputes {
         return old == null
                 ? added
                 : new Dispute(
+                        old.firstSeq(),
                         added.seq(),
                         added.labelOffset(),
-                        old.kind().selectStronger(added.kind()),
+                        old.faults() | added.faults(),
                         old.isSeparator() && added.isSeparator(),
                         Party.mergeParties(old.parties(), added.parties()));
     }
@@ -87,18 +105,25 @@ final class Disputes {
         });
     }
 
-    /** Notes that the run from {@code copyStartId} is a copy of {@code [startId, endId)}. */
-    void addCopy(long startId, long endId, long copyStartId) {
-        copyOffsets.updateRuns(
-                IdList.fromRun(startId, (int) (endId - startId)), (start, end, old) -> copyStartId - startId);
+    void removeFault(IdList ids, int fault, Predicate<Dispute> isRemoved) {
+        runs.updateRuns(isEmpty() ? IdList.EMPTY : ids, (startId, endId, dispute) -> {
+            Dispute result = dispute != null && isRemoved.test(dispute) ? dispute.withoutFault(fault) : dispute;
+            revision += result == dispute ? 0 : 1;
+            return result;
+        });
     }
 
-    /** Disputes the copies of those of {@code ids} that are disputed. */
-    void disputeCopies(long startId, long endId, long copyStartId) {
-        runs.visitRuns(IdList.fromRun(startId, (int) (endId - startId)), (start, end, dispute) -> {
+    /** Notes a copy, which gets the disputes that its original has now if {@code inheritsDisputes}. */
+    void addCopy(Repetition repetition, boolean inheritsDisputes) {
+        long offset = repetition.copyStartId() - repetition.startId();
+        copyOffsets.updateRuns(repetition.getOriginal(), (startId, endId, old) -> offset);
+        runs.visitRuns(inheritsDisputes ? repetition.getOriginal() : IdList.EMPTY, (startId, endId, dispute) -> {
             if (dispute != null) {
-                IdList copy = IdList.fromRun(start + copyStartId - startId, (int) (end - start));
-                addDispute(copy, Kind.LOSS, dispute.isSeparator(), dispute.parties());
+                addDispute(
+                        IdList.fromRun(startId + offset, (int) (endId - startId)),
+                        dispute.faults(),
+                        dispute.isSeparator(),
+                        dispute.parties());
             }
         });
     }

@@ -6,10 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of the {@link Window}. */
 final class Edit {
+    static final long NO_CHOICE = -1;
+
     final long seq;
     final Client client;
     final long timeMillis;
     final Delta delta;
+    final List<Change> changes;
     final String insertedText;
 
     /** The last earlier entry of another client, or the window's base. */
@@ -26,17 +29,38 @@ final class Edit {
     @Nullable
     IdRope screen;
 
+    /** The screen before the edit, while the entry is recent. */
+    @Nullable
+    IdRope screenBefore;
+
     boolean isParty;
 
-    /** The latest declared form. */
+    /** Whether it is one key, continues a run of keys, or corrects what its client has just typed. */
+    boolean isTyping;
+
+    /** The conflict in which it may choose a wording, or 0 for any. */
+    long conflictId = NO_CHOICE;
+
+    /** What its dismissals accept. */
+    IdList dismissed = IdList.EMPTY;
+
+    /** The latest declared form, and its hunks. */
+    @Nullable
+    Action action;
+
     List<Hunk> hunks = List.of();
 
     Edit(LoggedEdit logged, Client client, long foreignSeq) {
         seq = logged.seq();
         timeMillis = logged.timeMillis();
         delta = logged.delta();
+        changes = Change.listChanges(delta);
         insertedText = delta.getInsertedText();
         this.client = client;
         this.foreignSeq = foreignSeq;
+    }
+
+    boolean isRepair() {
+        return client.clientId().startsWith(ConflictDetector.REPAIR_CLIENT_PREFIX) && insertedText.isEmpty();
     }
 }

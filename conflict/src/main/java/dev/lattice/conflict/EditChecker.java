@@ -1,22 +1,31 @@
 package dev.lattice.conflict;
 
-import dev.lattice.conflict.Dispute.Kind;
+import static dev.lattice.conflict.Dispute.LOST_CHANGE;
+
+import dev.lattice.conflict.ActionReader.DeclaredAction;
 import dev.lattice.conflict.Identities.Repetition;
 import dev.lattice.conflict.Repairs.Duplicate;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.protocol.Declaration;
-import dev.lattice.protocol.Declaration.Dismissal;
 import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies entries to a {@link Window} and its {@link Disputes}, by the rule of docs/conflicts.md. */
 final class EditChecker {
+    /** What an entry contributes, apart from its versions and touches. */
+    enum Mode {
+        CHECK,
+        /** Its disputes are known, but its duplicates are still to be deleted. */
+        FIND_DUPLICATES,
+        REPLAY
+    }
+
     final Window window;
     final Disputes disputes;
     final Repairs repairs;
@@ -31,7 +40,7 @@ final class EditChecker {
     private final UndeclaredMoves moves;
     private final Touches touches;
     private final CollisionRules rules;
-    private final WrittenText writtenText;
+    private final Dismissals dismissals;
     private long textLength;
 
     EditChecker(Window window, long revision) {
@@ -42,7 +51,7 @@ final class EditChecker {
         moves = new UndeclaredMoves(window);
         touches = new Touches(window);
         rules = new CollisionRules(window, disputes);
-        writtenText = new WrittenText(window, disputes);
+        dismissals = new Dismissals(window, disputes);
     }
 
     long estimateHeapBytes() {
@@ -50,198 +59,176 @@ final class EditChecker {
         return 900 * entryCount + 100 * touches.getTouchCount() + 200L * disputes.runs.getRunCount() + 4 * textLength;
     }
 
-    /**
-     * Applies the next entry.
-     *
-     * @param isReplay whether the disputes that it causes and ends are already known
-     * @param findsRepairs whether its duplicates are still to be deleted
-     */
-    void applyEdit(LoggedEdit logged, boolean isReplay, boolean findsRepairs) {
+    /** Applies the next entry. */
+    void applyEdit(LoggedEdit logged, Mode mode) {
         Declaration declaration = ActionReader.getDeclaration(logged);
         References references = declaration.references();
-        List<Change> changes = Change.listChanges(logged.delta());
-        Edit edit = window.startEdit(logged, changes);
+
+        Edit edit = window.startEdit(logged);
+        edit.conflictId = references.dismissals().isEmpty()
+                ? Edit.NO_CHOICE
+                : references.dismissals().get(0).conflictId();
         textLength += edit.insertedText.length();
         long readableSeq = ActionReader.limitReadableSeq(declaration.firstReadableSeq(), edit);
         var identities = declaration.isOpaque() && references.sources().isEmpty()
-                ? new Identities(window, edit, moves.deriveSources(edit, changes), 0, forgottenSeq)
+                ? new Identities(window, edit, moves.deriveSources(edit, edit.changes), 0, forgottenSeq)
                 : new Identities(window, edit, references.sources(), readableSeq, forgottenSeq);
         if (identities.unresolvedSeq != Long.MAX_VALUE) {
             unresolvedSeqs.put(edit.seq, identities.unresolvedSeq);
         }
         window.finishEdit(edit);
-        ActionReader.Result action = actions.readAction(edit, changes, declaration);
-        if (!isReplay) {
-            dismissDisputes(action, references.dismissals());
-            addDeclaredDisputes(edit, action, references, identities);
-        }
-        List<Repetition> repetitions = selectDuplicates(identities.repetitions, action, isReplay);
-        int nextIndex = 0;
-        for (Hunk hunk : action.hunks()) {
-            int firstIndex = nextIndex;
-            while (nextIndex < repetitions.size()
-                    && hunk.inserted.contains(repetitions.get(nextIndex).copyStartId())) {
-                nextIndex++;
-            }
-            boolean isChoice = !references.dismissals().isEmpty();
-            checkHunk(hunk, repetitions.subList(firstIndex, nextIndex), isChoice, isReplay, findsRepairs);
-            if (!isReplay && !action.isKnown()) {
-                rules.disputeHunk(hunk);
+        DeclaredAction action = actions.readAction(edit, raiseSeenSeq(declaration, identities));
+        List<Repetition> duplicates = selectDuplicates(identities.repetitions, action, mode);
+        for (DeclaredAction original : actions.readOriginals(logged, edit)) {
+            if (original.action().edit() == edit) {
+                action = original;
+            } else {
+                checkAction(original, List.of(), mode == Mode.CHECK ? mode : Mode.REPLAY);
             }
         }
-        for (Hunk hunk : actions.readOriginals(logged, edit)) {
-            checkHunk(hunk, List.of(), false, isReplay, false);
+        dismissals.applyDismissals(action, references.dismissals(), mode == Mode.CHECK);
+        if (mode == Mode.CHECK) {
+            identities.undoneChoices.forEach(
+                    (choice, returned) -> dismissals.revertDismissals(choice, returned.build()));
+            addDeclaredDisputes(action, references, identities);
         }
-        if (!isReplay) {
-            for (Hunk hunk : actions.pollUncheckedHunks()) {
-                rules.disputeHunk(hunk);
-            }
-            writtenText.endDisputes(edit, changes);
+        int reach = checkAction(action, duplicates, mode);
+        if (mode == Mode.CHECK) {
+            dismissals.removeFaultless(edit.changes, reach);
         }
-        actions.pollUncheckedHunks();
     }
 
-    /** Returns the repetitions that their author did not intend. The others inherit the disputes of their originals. */
-    private List<Repetition> selectDuplicates(
-            List<Repetition> repetitions, ActionReader.Result action, boolean isReplay) {
+    /** The author of a choice, and of its undo, has seen the entries that caused the conflict, however recent they are. */
+    private static Declaration raiseSeenSeq(Declaration declaration, Identities identities) {
+        References references = declaration.references();
+        long seenSeq = 0;
+        if (references.dismissals().size() == 1
+                && references.sources().isEmpty()
+                && references.lostRemovals().isEmpty()) {
+            seenSeq = references.dismissals().get(0).marksSeq();
+        }
+        for (Edit choice : identities.undoneChoices.size() == 1 ? identities.undoneChoices.keySet() : Set.<Edit>of()) {
+            seenSeq = choice.action == null ? seenSeq : choice.action.seenSeq();
+        }
+        return seenSeq <= declaration.seenSeq()
+                ? declaration
+                : new Declaration(
+                        declaration.screenSeq(),
+                        Math.min(seenSeq, declaration.screenSeq()),
+                        declaration.outline(),
+                        declaration.isOpaque(),
+                        declaration.isContinuation(),
+                        declaration.firstReadableSeq(),
+                        references);
+    }
+
+    /** Returns the repetitions that their author did not intend. A copy inherits the disputes of its original. */
+    private List<Repetition> selectDuplicates(List<Repetition> repetitions, DeclaredAction action, Mode mode) {
         List<Repetition> duplicates = new ArrayList<>(0);
-        IdList screen = null;
+        // The comparison that made a restore may have kept a character in the role of an equal one.
+        IdList kept =
+                !repetitions.isEmpty() && ActionReader.isRestore(action.action().edit())
+                        ? action.screen()
+                                .slice(0, Integer.MAX_VALUE)
+                                .subtract(action.action().removed())
+                        : IdList.EMPTY;
         for (Repetition repetition : repetitions) {
-            boolean isIntended = repetition.isCopy();
-            if (!isIntended && ActionReader.isRestore(action.action().edit())) {
-                // The comparison that made the restore may have kept this character in the role of an equal one.
-                screen = screen == null ? action.screen().slice(0, Integer.MAX_VALUE) : screen;
-                isIntended = !repetition
-                        .getOriginal()
-                        .intersect(screen)
-                        .subtract(action.action().removed())
-                        .isEmpty();
-            }
-            if (!isIntended) {
+            if (repetition.isCopy()) {
+                disputes.addCopy(repetition, mode == Mode.CHECK);
+            } else if (repetition.getOriginal().intersect(kept).isEmpty()) {
                 duplicates.add(repetition);
-            } else if (repetition.isCopy()) {
-                disputes.addCopy(repetition.startId(), repetition.endId(), repetition.copyStartId());
-                if (!isReplay) {
-                    disputes.disputeCopies(repetition.startId(), repetition.endId(), repetition.copyStartId());
-                }
             }
         }
         return duplicates;
     }
 
-    private void checkHunk(
-            Hunk hunk, List<Repetition> repetitions, boolean isChoice, boolean isReplay, boolean findsRepairs) {
-        IdList touched = hunk.listTouched();
-        if (!isReplay || (findsRepairs && (isChoice || !repetitions.isEmpty()))) {
-            Collisions found = touches.findCollisions(hunk, touched);
-            Duplicate duplicate = !repetitions.isEmpty()
-                    ? repairs.findRestored(hunk, repetitions)
-                    : isChoice ? repairs.findChosen(hunk, found.collisions()) : null;
-            if (duplicate != null && findsRepairs) {
-                repairs.addDuplicate(duplicate);
+    /** Returns how far from its changes the action may have disputed text without a fault. */
+    private int checkAction(DeclaredAction action, List<Repetition> duplicates, Mode mode) {
+        Edit edit = action.action().edit();
+        boolean isConcurrent = action.action().seenSeq() < edit.foreignSeq || edit.seq < window.getHeadSeq();
+        boolean isChecked = mode == Mode.CHECK && (isConcurrent || !disputes.isEmpty() || !duplicates.isEmpty());
+        int reach = 0;
+        int nextIndex = 0;
+        for (Hunk hunk : action.hunks()) {
+            int firstIndex = nextIndex;
+            while (nextIndex < duplicates.size()
+                    && hunk.inserted.contains(duplicates.get(nextIndex).copyStartId())) {
+                nextIndex++;
             }
-            if (!isReplay) {
-                addDisputes(hunk, found, repetitions, duplicate);
+            List<Repetition> repetitions = duplicates.subList(firstIndex, nextIndex);
+            IdList touched = hunk.listTouched();
+            boolean mayRepeat = mode != Mode.REPLAY && (edit.conflictId != Edit.NO_CHOICE || !repetitions.isEmpty());
+            if (isChecked || mayRepeat) {
+                Collisions found = touches.findCollisions(hunk, touched);
+                Duplicate duplicate = mayRepeat && edit.seq == window.getHeadSeq()
+                        ? repairs.findDuplicate(hunk, repetitions, found.collisions())
+                        : null;
+                reach = isChecked
+                        ? Math.max(reach, addDisputes(hunk, found, repetitions, duplicate, action.isKnown()))
+                        : reach;
             }
+            if (mode == Mode.CHECK && !action.isKnown()) {
+                rules.disputeHunk(hunk);
+            }
+            touches.addHunk(hunk, touched);
         }
-        touches.addHunk(hunk, touched);
+        return reach;
     }
 
-    private void addDisputes(Hunk hunk, Collisions found, List<Repetition> repetitions, @Nullable Duplicate duplicate) {
-        if (duplicate == null) {
-            for (Repetition repetition : repetitions) {
-                List<Party> parties = listParties(hunk, repetition.startId());
-                disputes.addDispute(repetition.getOriginal().concat(repetition.getCopy()), Kind.LOSS, false, parties);
-            }
-            rules.addDisputes(hunk, found.collisions());
-        } else {
-            boolean isOwnCopy = duplicate.redundant().equals(hunk.inserted);
-            IdList first = isOwnCopy ? duplicate.kept() : duplicate.redundant();
-            List<Party> parties = listParties(hunk, first.getFirstId());
-            // Both want this text, so their own dispute about it has ended.
-            disputes.removeDisputes(
-                    first,
-                    dispute -> Party.mergeParties(parties, dispute.parties()).size() == parties.size()
-                            && dispute.parties().size() > 1);
-            if (!isOwnCopy) {
-                repetitions.forEach(repetition ->
-                        disputes.disputeCopies(repetition.startId(), repetition.endId(), repetition.copyStartId()));
-            }
-            disputes.addDispute(duplicate.redundant(), Kind.LOSS, false, parties);
-            rules.addDisputes(
-                    hunk,
-                    found.collisions().stream()
-                            .filter(collision -> Party.mergeParties(
-                                                    parties,
-                                                    List.of(collision.rival().toParty()))
-                                            .size()
-                                    > parties.size())
-                            .toList());
-        }
+    private int addDisputes(
+            Hunk hunk, Collisions found, List<Repetition> repetitions, @Nullable Duplicate duplicate, boolean isKnown) {
         if (!found.isComplete()) {
             rules.disputeHunk(hunk);
         }
+        if (duplicate == null) {
+            for (Repetition repetition : repetitions) {
+                IdList copies = repetition.getOriginal().concat(repetition.getCopy());
+                disputes.addDispute(copies, LOST_CHANGE, false, listParties(hunk, repetition.startId()));
+            }
+            return rules.addDisputes(hunk, found, isKnown);
+        }
+        boolean isOwnCopy = duplicate.redundant().equals(hunk.inserted);
+        IdList first = isOwnCopy ? duplicate.kept() : duplicate.redundant();
+        List<Party> parties = listParties(hunk, first.getFirstId());
+        // Both users want this text, so neither has lost a change to the other.
+        disputes.removeFault(
+                first, LOST_CHANGE, dispute -> dispute.parties().size() > 1 && includesAll(parties, dispute.parties()));
+        if (!isOwnCopy) {
+            repetitions.forEach(repetition -> disputes.addCopy(repetition, true));
+        }
+        disputes.addDispute(duplicate.redundant(), LOST_CHANGE, false, parties);
+        Hunk firstHunk = window.findInsertion(first.getFirstId());
+        var others = found.collisions().stream()
+                .filter(collision -> collision.rival() != firstHunk)
+                .toList();
+        return rules.addDisputes(hunk, new Collisions(others, found.unseenDeletions(), true), false);
+    }
+
+    private static boolean includesAll(List<Party> parties, List<Party> others) {
+        return Party.mergeParties(parties, others).size() == parties.size();
     }
 
     /** Returns the party of {@code hunk}, and that of the hunk that last inserted {@code id}. */
     private List<Party> listParties(Hunk hunk, long id) {
-        Removal removal = window.removals.get(id);
-        Edit other = removal == null ? window.findEdit(Window.getOriginSeq(id)) : removal.returnEdit();
-        List<Party> parties = List.of(hunk.toParty());
-        for (Hunk otherHunk : other == null ? List.<Hunk>of() : other.hunks) {
-            window.work.addUnits(1);
-            if (otherHunk.inserted.contains(id)) {
-                return Party.mergeParties(parties, List.of(otherHunk.toParty()));
-            }
-        }
-        return parties;
-    }
-
-    private void dismissDisputes(ActionReader.Result action, List<Dismissal> dismissals) {
-        if (disputes.isEmpty()) {
-            return;
-        }
-        long seenSeq = action.action().seenSeq();
-        for (Hunk hunk : action.hunks()) {
-            disputes.removeDisputes(window.selectPresent(hunk.separators), dispute -> dispute.seq() <= seenSeq);
-        }
-        List<Passage> passages = null;
-        for (Dismissal dismissal : dismissals) {
-            IdList ids = IdList.EMPTY;
-            Range range = dismissal.range();
-            if (range.length() > 0 && action.isKnown()) {
-                ids = Passages.widenToSeparators(
-                        window, disputes, action.screen(), range.index(), range.index() + range.length());
-            } else if (range.length() == 0 && dismissal.conflictId() != 0) {
-                IdRope version = window.getVersion(window.getHeadSeq() - 1);
-                passages =
-                        passages == null ? new Passages(window, disputes, version, Map.of()).listPassages() : passages;
-                for (Passage passage : passages) {
-                    ids = passage.id() == dismissal.conflictId()
-                            ? version.slice(passage.outerStart(), passage.outerEnd())
-                            : ids;
-                }
-            }
-            long marksSeq = Math.min(dismissal.marksSeq(), window.getHeadSeq() - 1);
-            disputes.removeDisputes(ids.subtract(action.action().removed()), dispute -> dispute.seq() <= marksSeq);
-        }
+        Hunk other = window.findInsertion(id);
+        return Party.mergeParties(List.of(hunk.toParty()), other == null ? List.of() : List.of(other.toParty()));
     }
 
     /** Disputes what the client has marked, and returning text whose earlier disputes are unknown. */
-    private void addDeclaredDisputes(
-            Edit edit, ActionReader.Result action, References references, Identities identities) {
+    private void addDeclaredDisputes(DeclaredAction action, References references, Identities identities) {
         if (references.isEmpty()) {
             return;
         }
+        Edit edit = action.action().edit();
         List<Party> parties = List.of(Party.fromUser(edit.client.user()));
         for (Range range : references.markedRanges()) {
             disputes.addDispute(
-                    action.screen().slice(range.index(), range.index() + range.length()), Kind.LOSS, false, parties);
+                    action.screen().slice(range.index(), range.index() + range.length()), LOST_CHANGE, false, parties);
         }
         if (!ActionReader.isRestore(edit)) {
-            disputes.addDispute(identities.forgotten.build(), Kind.LOSS, false, parties);
+            disputes.addDispute(identities.forgotten.build(), LOST_CHANGE, false, parties);
             if (identities.unresolvedSeq < forgottenSeq) {
-                disputes.addDispute(identities.unresolved.build(), Kind.LOSS, false, parties);
+                disputes.addDispute(identities.unresolved.build(), LOST_CHANGE, false, parties);
             }
         }
     }

@@ -1,6 +1,11 @@
 package dev.lattice.conflict;
 
 import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One contiguous change of an {@link Action}, and the characters that it touches. */
 final class Hunk {
@@ -29,8 +34,24 @@ final class Hunk {
     /** The start of the logged change that has its inserted text, in the version of its edit, or -1. */
     int loggedIndex = -1;
 
-    /** Whether its start or end lies within a word, before or after the edit. */
-    boolean changesWord;
+    /** Those {@link #ends} that are beside it on its screen. */
+    IdList screenEnds = IdList.EMPTY;
+
+    /** The newline of the line that it splits, which has the format of that line. */
+    IdList lineEnd = IdList.EMPTY;
+
+    /** The {@link #neighbors} in the words that it changes. */
+    IdList wordParts = IdList.EMPTY;
+
+    /** Null unless it is a replacement on its screen. */
+    @Nullable
+    Change screenChange;
+
+    /** The changes of the logged entry that it has become. */
+    List<Change> loggedChanges = List.of();
+
+    /** Whether it is a key whose caret has lost the character before it. */
+    boolean hasLostNeighbor;
 
     Hunk(Action action, int screenIndex) {
         this.action = action;
@@ -48,7 +69,32 @@ final class Hunk {
                 .addAll(inserted)
                 .addAll(neighbors)
                 .addAll(newlines)
+                .addAll(lineEnd.subtract(newlines))
                 .build();
+    }
+
+    /** Returns whether the inserted text has each value of {@code change}. */
+    boolean hasFormat(Attributes change) {
+        int insertOffset = screenChange == null ? 0 : screenChange.insertOffset();
+        int offset = 0;
+        for (Component component : getEdit().delta.getComponents()) {
+            if (component.isInsert()
+                    && offset < insertOffset + inserted.getLength()
+                    && offset + component.length() > insertOffset) {
+                Map<String, @Nullable Object> values = component.attributes().toMap();
+                if (!change.toMap().entrySet().stream()
+                        .allMatch(entry -> Objects.equals(values.get(entry.getKey()), entry.getValue()))) {
+                    return false;
+                }
+            }
+            offset += component.isInsert() ? component.length() : 0;
+        }
+        return !change.isEmpty();
+    }
+
+    /** Returns whether its text starts with a character that has returned. */
+    boolean hasReturned() {
+        return !inserted.isEmpty() && Window.getOriginSeq(inserted.getFirstId()) < getEdit().seq;
     }
 
     Party toParty() {

@@ -12,6 +12,8 @@ final class HunkReader {
     /** Most words end within this many characters, which are read first. */
     private static final int SHORT_WORD_LENGTH = 12;
 
+    private static final int MAX_LINE_LENGTH = 4096;
+    private static final int LINE_PART_LENGTH = 128;
     private static final int CONTEXT_LENGTH = WordBoundaries.CONTEXT_LENGTH;
 
     /** The characters on both sides of a replacement. {@code left} is empty at the start of the document. */
@@ -68,16 +70,33 @@ final class HunkReader {
         Ends ends = readEnds(left, hunk.removed, hunk.inserted, after.slice(end, end + 1));
         replacements.add(new DeclaredHunk(hunk, change, ends));
         hunk.ends = ends.left.concat(ends.right);
+        hunk.screenEnds = hunk.ends;
+        hunk.screenChange = change;
+        hunk.hasLostNeighbor = lostNeighbor != null;
+        hunk.loggedChanges = new ArrayList<>(1);
+        if (!ends.skipsRight && hasNewline(change)) {
+            hunk.lineEnd = findLineEnd(after, end);
+        }
         if (ends.touchesLeft()) {
             boolean changesWord =
                     lostNeighbor == null && (!isBoundary(after, start) || !isBoundary(before, change.index()));
-            hunk.changesWord |= changesWord;
-            addNeighbors(hunk, changesWord ? after.slice(findWordEnd(after, start, -1), start) : left, changesWord);
+
+            addNeighbors(
+                    hunk,
+                    changesWord
+                            ? after.slice(start - measureWord(before, change.index(), after, start, -1), start)
+                            : left,
+                    changesWord);
         }
         if (ends.touchesRight()) {
             boolean changesWord = !isBoundary(after, end) || !isBoundary(before, change.getEndIndex());
-            hunk.changesWord |= changesWord;
-            addNeighbors(hunk, changesWord ? after.slice(end, findWordEnd(after, end, 1)) : ends.right, changesWord);
+
+            addNeighbors(
+                    hunk,
+                    changesWord
+                            ? after.slice(end, end + measureWord(before, change.getEndIndex(), after, end, 1))
+                            : ends.right,
+                    changesWord);
         }
     }
 
@@ -119,6 +138,7 @@ final class HunkReader {
 
     private void addLoggedEnds(DeclaredHunk declared, Change logged, Ends ends, IdRope after) {
         Hunk hunk = declared.hunk;
+        hunk.loggedChanges.add(logged);
         hunk.ends = hunk.ends.concat(ends.left.concat(ends.right).subtract(hunk.ends));
         addNeighbors(hunk, ends.touchesLeft() ? ends.left.subtract(hunk.neighbors) : IdList.EMPTY, false);
         addNeighbors(hunk, ends.touchesRight() ? ends.right.subtract(hunk.neighbors) : IdList.EMPTY, false);
@@ -149,6 +169,7 @@ final class HunkReader {
 
     private void addNeighbors(Hunk hunk, IdList ids, boolean isWord) {
         hunk.neighbors = hunk.neighbors.concat(ids);
+        hunk.wordParts = isWord ? hunk.wordParts.concat(ids) : hunk.wordParts;
         if (!isWord && !ids.isEmpty() && isSeparator(readText(ids).charAt(0))) {
             hunk.separators = hunk.separators.concat(ids);
         }
@@ -176,24 +197,47 @@ final class HunkReader {
         return character.isEmpty() || readText(character).charAt(0) == '\n';
     }
 
+    private boolean hasNewline(Change change) {
+        int end = change.insertOffset() + change.insertLength();
+        return action.edit().insertedText.substring(change.insertOffset(), end).indexOf('\n') >= 0;
+    }
+
+    /** Returns the next newline from {@code index}, unless the line is longer than a paragraph. */
+    private IdList findLineEnd(IdRope screen, int index) {
+        for (int start = index;
+                start < Math.min(screen.getLength(), index + MAX_LINE_LENGTH);
+                start += LINE_PART_LENGTH) {
+            int offset = readText(screen.slice(start, start + LINE_PART_LENGTH)).indexOf('\n');
+            if (offset >= 0) {
+                return screen.slice(start + offset, start + offset + 1);
+            }
+        }
+        return IdList.EMPTY;
+    }
+
     private boolean isBoundary(IdRope screen, int index) {
         int start = Math.max(0, index - CONTEXT_LENGTH);
         return WordBoundaries.isBoundary(readText(screen.slice(start, index + CONTEXT_LENGTH)), index - start);
     }
 
-    /** Returns the next word boundary from {@code index} in the direction of {@code step}. */
-    private int findWordEnd(IdRope screen, int index, int step) {
+    /** Returns the length of the word beside a hunk, before the edit or after it, whichever is greater. */
+    private int measureWord(IdRope before, int index, IdRope after, int resultIndex, int step) {
+        return Math.max(measureWord(before, index, step), measureWord(after, resultIndex, step));
+    }
+
+    /** Returns the distance from {@code index} to the next word boundary in the direction of {@code step}. */
+    private int measureWord(IdRope screen, int index, int step) {
         int length = 1;
         for (int maxLength : new int[] {SHORT_WORD_LENGTH, ConflictDetector.MAX_WORD_LENGTH}) {
             int start = Math.max(0, Math.min(index, index + step * maxLength) - CONTEXT_LENGTH);
             String text = readText(screen.slice(start, Math.max(index, index + step * maxLength) + CONTEXT_LENGTH));
             for (; length < maxLength; length++) {
                 if (WordBoundaries.isBoundary(text, index + step * length - start)) {
-                    return index + step * length;
+                    return length;
                 }
             }
         }
-        return index + step * length;
+        return length;
     }
 
     private String readText(IdList ids) {

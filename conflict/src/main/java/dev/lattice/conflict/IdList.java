@@ -50,6 +50,17 @@ final class IdList {
         return bounds[bounds.length - 1] - 1;
     }
 
+    long[] toArray() {
+        var ids = new long[length];
+        int index = 0;
+        for (int offset = 0; offset < bounds.length; offset += 2) {
+            for (long id = bounds[offset]; id < bounds[offset + 1]; id++) {
+                ids[index++] = id;
+            }
+        }
+        return ids;
+    }
+
     /** Returns the first index of {@code id}, or -1. */
     int indexOf(long id) {
         int index = 0;

@@ -2,11 +2,13 @@ package dev.lattice.conflict;
 
 import dev.lattice.protocol.Declaration.Source;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Gives IDs to the text that one edit inserts. A character is new, unless its source is absent and equal to it. */
 final class Identities {
-    /** The inserted run from {@code copyStartId} repeats {@code [startId, endId)}, which is present. */
+    /** The inserted run from {@code copyStartId} repeats {@code [startId, endId)}. */
     record Repetition(long startId, long endId, long copyStartId, boolean isCopy) {
         IdList getOriginal() {
             return IdList.fromRun(startId, (int) (endId - startId));
@@ -27,12 +29,15 @@ final class Identities {
     /** The text that has returned from a deletion through {@code forgottenSeq}. */
     final IdList.Builder forgotten = new IdList.Builder();
 
+    /** The returning text that each edit with a dismissal had deleted. */
+    final Map<Edit, IdList.Builder> undoneChoices = new LinkedHashMap<>();
+
     private final IdList.Builder inserted = new IdList.Builder();
     private final Window window;
     private final Edit edit;
     private final long forgottenSeq;
 
-    /** Sets {@code edit.inserted}. Sources that its author may not read before {@code readableSeq} are not compared. */
+    /** Sets {@code edit.inserted}. A source that others deleted through {@code readableSeq} is not compared, and counts as copied. */
     Identities(Window window, Edit edit, List<Source> sources, long readableSeq, long forgottenSeq) {
         this.window = window;
         this.edit = edit;
@@ -67,15 +72,24 @@ final class Identities {
             int offset = inserted.getLength();
             int length = (int) (endId - startId);
             boolean isAbsent = removal != null && removal.isAbsent();
-            boolean isEqual = !(removal != null && isAbsent && removal.seq() <= readableSeq)
+            boolean isHidden = removal != null
+                    && isAbsent
+                    && removal.seq() <= readableSeq
+                    && !window.getEdit(removal.seq()).client.user().equals(edit.client.user());
+            boolean isEqual = !isHidden
                     && edit.insertedText.startsWith(window.readText(IdList.fromRun(startId, length), 0), offset);
             if (isEqual && removal != null && isAbsent) {
                 inserted.addRun(startId, endId);
                 forgotten.addRun(startId, removal.seq() <= forgottenSeq ? endId : startId);
+                if (window.getEdit(removal.seq()).conflictId != Edit.NO_CHOICE) {
+                    undoneChoices
+                            .computeIfAbsent(window.getEdit(removal.seq()), choice -> new IdList.Builder())
+                            .addRun(startId, endId);
+                }
                 return removal.withReturn(edit);
             }
-            if (isEqual) {
-                repetitions.add(new Repetition(startId, endId, Window.createId(edit.seq, offset), isCopy));
+            if (isEqual || isHidden) {
+                repetitions.add(new Repetition(startId, endId, Window.createId(edit.seq, offset), isCopy || isHidden));
             }
             addNewIds(offset + length);
             return removal;

@@ -13,7 +13,11 @@ final class Passages {
     private static final long MAX_ID = 999_999_999_999_999_999L;
 
     /** Characters from {@code index} that have one dispute. */
-    record DisputedRun(int index, int length, long startId, Dispute dispute) {}
+    record DisputedRun(int index, int length, long startId, Dispute dispute) {
+        int getEnd() {
+            return index + length;
+        }
+    }
 
     private final Window window;
     private final Disputes disputes;
@@ -50,10 +54,10 @@ final class Passages {
         var passages = new Passages(window, disputes, screen, Map.of());
         int outerStart = start;
         int outerEnd = end;
-        while (start - outerStart < ConflictDetector.MAX_WORD_LENGTH && passages.isOuterSeparator(outerStart - 1)) {
+        while (start - outerStart < ConflictDetector.MAX_WORD_LENGTH && passages.isSpaceOrSeparator(outerStart - 1)) {
             outerStart--;
         }
-        while (outerEnd - end < ConflictDetector.MAX_WORD_LENGTH && passages.isOuterSeparator(outerEnd)) {
+        while (outerEnd - end < ConflictDetector.MAX_WORD_LENGTH && passages.isSpaceOrSeparator(outerEnd)) {
             outerEnd++;
         }
         return screen.slice(outerStart, outerEnd);
@@ -172,17 +176,21 @@ final class Passages {
                         passage.parties());
     }
 
+    private boolean isSpaceOrSeparator(int index) {
+        return isOuterSeparator(index)
+                || window.readText(version.slice(index, index + 1), 0).equals(" ");
+    }
+
     private boolean isOuterSeparator(int index) {
         IdList character = version.slice(index, index + 1);
         if (character.isEmpty()) {
             return false;
         }
         Dispute dispute = disputes.runs.get(character.getFirstId());
-        return readText(index, index + 1).equals(" ")
-                || (dispute != null
-                        && dispute.isSeparator()
-                        && findBoundary(index, 1) == index
-                        && findBoundary(index + 1, 1) == index + 1);
+        return dispute != null
+                && dispute.isSeparator()
+                && findBoundary(index, 1) == index
+                && findBoundary(index + 1, 1) == index + 1;
     }
 
     /** Joins the passages with the shortest gaps, and last those with stored wordings. */

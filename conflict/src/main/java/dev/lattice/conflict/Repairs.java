@@ -22,13 +22,18 @@ final class Repairs {
         this.window = window;
     }
 
-    void addDuplicate(Duplicate duplicate) {
-        duplicates.add(duplicate);
+    /** Returns the duplicate that {@code hunk} of the head entry has made, if any, and queues its repair. */
+    @Nullable
+    Duplicate findDuplicate(Hunk hunk, List<Repetition> repetitions, List<Collision> collisions) {
+        Duplicate duplicate = repetitions.isEmpty() ? findChosen(hunk, collisions) : findRestored(hunk, repetitions);
+        if (duplicate != null) {
+            duplicates.add(duplicate);
+        }
+        return duplicate;
     }
 
     /** Returns the duplicate if {@code hunk} restores text that is present beside it, or in an insert beside it. */
-    @Nullable
-    Duplicate findRestored(Hunk hunk, List<Repetition> repetitions) {
+    private @Nullable Duplicate findRestored(Hunk hunk, List<Repetition> repetitions) {
         var originals = new IdList.Builder();
         repetitions.forEach(repetition -> originals.addAll(repetition.getOriginal()));
         IdList original = originals.build();
@@ -36,23 +41,20 @@ final class Repairs {
         if (original.getLength() < hunk.inserted.getLength()) {
             return adjoinsText(hunk, original) ? new Duplicate(edit.seq, edit.client, hunk.inserted, original) : null;
         }
-        Removal removal = window.removals.get(original.getFirstId());
-        Edit returnEdit = removal == null ? null : removal.returnEdit();
-        boolean isAdjacent = adjoinsText(hunk, original);
-        for (Hunk other : returnEdit == null ? List.<Hunk>of() : returnEdit.hunks) {
-            window.work.addUnits(1);
-            isAdjacent = isAdjacent || (other.inserted.containsAll(original) && adjoinsText(hunk, other.inserted));
-        }
+        Hunk other = window.findInsertion(original.getFirstId());
+        boolean isAdjacent = adjoinsText(hunk, original)
+                || (other != null && other.inserted.containsAll(original) && adjoinsText(hunk, other.inserted));
         return isAdjacent ? new Duplicate(edit.seq, edit.client, original, hunk.inserted) : null;
     }
 
     /** Returns the duplicate if a rival has replaced the text that {@code hunk} replaces, by the same content beside it. */
-    @Nullable
-    Duplicate findChosen(Hunk hunk, List<Collision> collisions) {
+    private @Nullable Duplicate findChosen(Hunk hunk, List<Collision> collisions) {
         int length = hunk.inserted.getLength();
-        for (Collision collision : length == 0 || hunk.removed.isEmpty() ? List.<Collision>of() : collisions) {
+        for (Collision collision : length == 0 ? List.<Collision>of() : collisions) {
             Hunk rival = collision.rival();
-            if (rival.inserted.getLength() != length || !rival.removed.equals(hunk.removed)) {
+            boolean isChoice = !hunk.removed.isEmpty()
+                    || (hunk.getEdit().conflictId > 0 && hunk.getEdit().conflictId == rival.getEdit().conflictId);
+            if (!isChoice || rival.inserted.getLength() != length || !rival.removed.equals(hunk.removed)) {
                 continue;
             }
             for (int index : new int[] {hunk.loggedIndex - length, hunk.loggedIndex + length}) {

@@ -3,8 +3,10 @@ package dev.lattice.conflict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** For each character, the hunks that have touched it. */
@@ -15,8 +17,11 @@ final class Touches {
     /** A concurrent hunk of another client, and the characters that both touch. */
     record Collision(Hunk rival, IdList shared) {}
 
-    /** @param isComplete false if older concurrent hunks were left out */
-    record Collisions(List<Collision> collisions, boolean isComplete) {}
+    /**
+     * @param unseenDeletions concurrent hunks beside it whose deletion of text that its author knew is already on its screen
+     * @param isComplete false if older concurrent hunks were left out
+     */
+    record Collisions(List<Collision> collisions, List<Hunk> unseenDeletions, boolean isComplete) {}
 
     /**
      * @param seq the head when it was added
@@ -60,24 +65,30 @@ final class Touches {
     Collisions findCollisions(Hunk hunk, IdList touched) {
         Action action = hunk.action;
         Map<Hunk, IdList.Builder> sharedByRival = new LinkedHashMap<>();
+        Set<Hunk> unseenDeletions = new LinkedHashSet<>();
         boolean[] isComplete = {true};
+        // A repair has seen everything, and needs to know what the hunks beside it wrote.
+        long seenSeq = action.edit().isRepair() ? 0 : action.seenSeq();
         newestTouches.visitRuns(touched, (startId, endId, newest) -> {
             int count = 0;
-            for (Touch touch = newest; touch != null && touch.seq > action.seenSeq(); ) {
+            for (Touch touch = newest; touch != null && touch.seq > seenSeq; ) {
                 Hunk rival = touch.hunk;
                 if (rival.getEdit().client == action.edit().client) {
                     touch = touch.foreign;
                     continue;
                 }
                 window.work.addUnits(1);
-                if (rival.getEdit().seq > action.seenSeq() && action.edit().seq > rival.action.seenSeq()) {
+                if (rival.getEdit().seq > seenSeq && action.edit().seq > rival.action.seenSeq()) {
+                    if (unseenDeletions.size() < MAX_RIVAL_COUNT && isUnseenDeletion(rival, action)) {
+                        unseenDeletions.add(rival);
+                    }
                     IdList shared = selectShared(action, touch, IdList.fromRun(startId, (int) (endId - startId)));
                     if (!shared.isEmpty()) {
                         sharedByRival
                                 .computeIfAbsent(rival, key -> new IdList.Builder())
                                 .addAll(shared);
                         if (++count > MAX_RIVAL_COUNT) {
-                            isComplete[0] = false;
+                            isComplete[0] = action.edit().isRepair();
                             break;
                         }
                     }
@@ -88,7 +99,16 @@ final class Touches {
         List<Collision> collisions = new ArrayList<>(sharedByRival.size());
         sharedByRival.forEach((rival, shared) -> collisions.add(new Collision(rival, shared.build())));
         collisions.sort(Comparator.comparingLong(collision -> collision.rival.getEdit().seq));
-        return new Collisions(collisions, isComplete[0]);
+        return new Collisions(collisions, List.copyOf(unseenDeletions), isComplete[0]);
+    }
+
+    private boolean isUnseenDeletion(Hunk rival, Action action) {
+        long seq = rival.getEdit().seq;
+        return seq > action.seenSeq()
+                && seq <= action.screenSeq()
+                && !rival.removed.isEmpty()
+                && !rival.getEdit().isTyping
+                && !isHiddenFrom(rival, action);
     }
 
     /** Returns whether the neighbors of {@code rival} may depend on text that the author of {@code action} may not read. */

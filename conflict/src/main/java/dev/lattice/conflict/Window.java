@@ -32,6 +32,7 @@ final class Window {
     private final List<Edit> edits = new ArrayList<>();
     private final Map<EditId, Edit> editsById = new HashMap<>();
     private final Map<Client, Client> clients = new HashMap<>();
+
     private IdRope head;
 
     /** {@code content} is version {@code baseSeq}, and follows the head from now on. */
@@ -75,6 +76,25 @@ final class Window {
         return editsById.get(new EditId(client, clientSeq));
     }
 
+    /** Returns the hunk that last inserted {@code id}, which must be present, if it is in the window. */
+    @Nullable
+    Hunk findInsertion(long id) {
+        Removal removal = removals.get(id);
+        Edit edit = removal == null ? findEdit(getOriginSeq(id)) : removal.returnEdit();
+        for (Hunk hunk : edit == null ? List.<Hunk>of() : edit.hunks) {
+            work.addUnits(1);
+            if (hunk.inserted.contains(id)) {
+                return hunk;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the screen of the author of {@code edit} after it. Without a collision, the result of the entry stands in for an old one. */
+    IdRope getScreen(Edit edit) {
+        return edit.screen == null ? getVersion(edit.seq) : edit.screen;
+    }
+
     IdRope getVersion(long seq) {
         if (seq == baseSeq) {
             return baseVersion;
@@ -88,14 +108,15 @@ final class Window {
     }
 
     /** Adds the next entry, and records what it deletes. {@link #finishEdit} must follow. */
-    Edit startEdit(LoggedEdit logged, List<Change> changes) {
+    Edit startEdit(LoggedEdit logged) {
         Client client = clients.computeIfAbsent(new Client(logged.user(), logged.clientId()), key -> key);
         Edit previous = findEdit(getHeadSeq());
         long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
         var edit = new Edit(logged, client, foreignSeq);
         edits.add(edit);
+
         editsById.put(new EditId(client, logged.clientSeq()), edit);
-        for (Change change : changes) {
+        for (Change change : edit.changes) {
             if (!change.isFormat() && change.baseLength() > 0) {
                 recordRemoval(edit, change);
             }
@@ -126,8 +147,9 @@ final class Window {
         if (old != null && old.seq % VERSION_INTERVAL != 0) {
             old.version = null;
         }
-        if (old != null && !old.isParty) {
-            old.screen = null;
+        if (old != null) {
+            old.screenBefore = null;
+            old.screen = old.isParty ? old.screen : null;
         }
     }
 
@@ -207,12 +229,14 @@ final class Window {
         return text.toString();
     }
 
-    /** Returns those of {@code ids} that {@code client} inserted, or that were inserted by version {@code seenSeq}. */
-    IdList selectSeen(IdList ids, Client client, long seenSeq) {
+    /** Returns those of {@code ids} that the client of {@code author} inserted, or that were inserted by version {@code seenSeq} . */
+    IdList selectSeen(IdList ids, Edit author, long seenSeq) {
         var seen = new IdList.Builder();
         removals.visitRuns(ids, (startId, endId, removal) -> {
-            Edit edit = removal == null || removal.isAbsent() ? findEdit(getOriginSeq(startId)) : removal.returnEdit();
-            if (edit == null || edit.seq <= seenSeq || edit.client.equals(client)) {
+            Edit returnEdit = removal == null ? null : removal.returnEdit();
+            Edit edit =
+                    returnEdit == null || returnEdit.seq > author.seq ? findEdit(getOriginSeq(startId)) : returnEdit;
+            if (edit == null || edit.seq <= seenSeq || edit.client == author.client) {
                 seen.addRun(startId, endId);
             }
         });

@@ -21,9 +21,11 @@ final class Wordings {
     private static final int SEARCH_RADIUS = 64;
 
     private final Window window;
+    private final Disputes disputes;
 
-    Wordings(Window window) {
+    Wordings(Window window, Disputes disputes) {
         this.window = window;
+        this.disputes = disputes;
     }
 
     List<Wording> listWordings(Passage passage) {
@@ -35,16 +37,18 @@ final class Wordings {
         }
         IdList ids = window.getHead().slice(passage.start(), passage.end());
         List<Wording> wordings = new ArrayList<>();
+        boolean offersChange = false;
         for (Party party : passage.parties()) {
             IdList wording = findWording(party, passage, ids);
             if (wording != null) {
+                offersChange |= !wording.equals(ids);
                 wordings.add(new Wording(
                         party.client().user(),
                         DeltaCodec.encode(readContent(wording, passage, ids)),
                         listReaders(wording, passage)));
             }
         }
-        return wordings;
+        return offersChange ? wordings : List.of();
     }
 
     private @Nullable IdList findWording(Party party, Passage passage, IdList ids) {
@@ -52,12 +56,12 @@ final class Wordings {
         if (edit == null || party.screenIndex() < 0) {
             return null;
         }
-        IdRope screen = edit.screen == null ? window.getVersion(edit.seq) : edit.screen;
+        IdRope screen = window.getScreen(edit);
         IdList left = window.getHead().slice(passage.start() - 1, passage.start());
         long rightId = window.getHead().slice(passage.end(), passage.end() + 1).getFirstId();
         for (int radius = SEARCH_RADIUS + ids.getLength(); ; radius *= 16) {
             int searchStart = Math.max(0, party.screenIndex() - radius);
-            IdList view = screen.slice(searchStart, party.screenIndex() + radius);
+            IdList view = removeUnseenInserts(screen.slice(searchStart, party.screenIndex() + radius), party);
             window.work.addUnits(view.getRunCount());
             int start = left.isEmpty() ? 0 : view.indexOf(left.getFirstId()) + 1;
             int end = view.indexOf(rightId);
@@ -71,10 +75,38 @@ final class Wordings {
         }
     }
 
+    /** Removes what others have only just inserted, unless that has replaced text which the party meant to keep. */
+    private IdList removeUnseenInserts(IdList view, Party party) {
+        var kept = new IdList.Builder();
+        for (int run = 0; run < view.getRunCount(); run++) {
+            Edit origin = window.findEdit(Window.getOriginSeq(view.getRunStart(run)));
+            boolean isRemoved = origin != null
+                    && origin.seq > party.seenSeq()
+                    && !origin.client.equals(party.client())
+                    && origin.action != null
+                    && (origin.isTyping || isRemovedBy(origin.action.removed(), party));
+            kept.addRun(view.getRunStart(run), isRemoved ? view.getRunStart(run) : view.getRunEnd(run));
+        }
+        return kept.build();
+    }
+
+    private boolean isRemovedBy(IdList ids, Party party) {
+        boolean[] isRemoved = {!ids.isEmpty() && ids.getRunCount() <= SEARCH_RADIUS};
+        disputes.runs.visitRuns(
+                isRemoved[0] ? ids : IdList.EMPTY,
+                (startId, endId, dispute) -> isRemoved[0] &= dispute != null
+                        && (dispute.faults() & Dispute.LOST_CHANGE) != 0
+                        && dispute.parties().stream()
+                                .anyMatch(other -> other.client().equals(party.client())));
+        return isRemoved[0];
+    }
+
     /** A wording must not have text that its party had not seen, nor repeat or remove text that has moved. */
     private boolean isOffered(IdList wording, Party party, IdList ids, IdList view) {
         return wording.getLength() <= MAX_WORDING_LENGTH
-                && window.selectSeen(wording, party.client(), party.seenSeq()).getLength() >= wording.getLength()
+                && window.selectSeen(wording, window.getEdit(party.editSeq()), party.seenSeq())
+                                .getLength()
+                        >= wording.getLength()
                 && window.selectPresent(wording).subtract(ids).isEmpty()
                 && ids.intersect(view).subtract(wording).isEmpty();
     }

@@ -1,9 +1,233 @@
 package dev.lattice.conflict;
 
+import dev.lattice.conflict.Fragments.Fragment;
+import dev.lattice.conflict.Touches.Collision;
+import dev.lattice.conflict.Touches.Collisions;
+import dev.lattice.ot.WordBoundaries;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
+/**
+ * Disputes the {@link Fragments} that one hunk creates in the log and that nobody wrote, and ends the faults of those that it
+ * replaces. A hunk <em>writes</em> the fragments that it creates on its author's screen from characters which that author has seen.
+ */
 final class WrittenText {
-    WrittenText(Window window, Disputes disputes) {}
+    /** A user who has missed an entry for longer is offline, and cannot adapt to it while typing. */
+    private static final long MAX_DISPLAY_DELAY_MILLIS = 2000;
 
-    void endDisputes(Edit edit, List<Change> changes) {}
+    /** The latest rivals whose fragments count as written. */
+    private static final int MAX_RIVAL_COUNT = 6;
+
+    private final Window window;
+    private final Disputes disputes;
+    private final Hunk hunk;
+    private final Collisions found;
+    private final Set<Long> writtenHashes = new HashSet<>();
+    private boolean hasReadRivals;
+    private @Nullable Boolean sharesIndexWithTypist;
+
+    WrittenText(Window window, Disputes disputes, Hunk hunk, Collisions found) {
+        this.window = window;
+        this.disputes = disputes;
+        this.hunk = hunk;
+        this.found = found;
+    }
+
+    /**
+     * Returns whether the hunk has created a fragment that nobody wrote.
+     *
+     * @param endsFaults false unless its edit is the head, and its screen is known
+     */
+    boolean checkFragments(List<Party> parties, boolean endsFaults) {
+        Edit edit = hunk.getEdit();
+        if (!edit.isRepair() && !hunk.hasLostNeighbor) {
+            addWritten(hunk, listCreatedOnScreen(hunk, null));
+        }
+        IdList misread = listMisread();
+        boolean hasFault = false;
+        for (Fragment fragment : listCreatedInLog(null)) {
+            boolean isWord = fragment.fault() == Dispute.UNWRITTEN_WORD;
+            if (!(isWord && fragment.isSeparator())
+                    && !(isWritten(fragment)
+                            && fragment.marked().intersect(misread).isEmpty())) {
+                disputes.addDispute(fragment.marked(), fragment.fault(), fragment.isSeparator(), parties);
+                hasFault = true;
+            } else if (endsFaults) {
+                // Text that returns keeps its faults, so the undo of a choice opens its conflict again.
+                long lastSeq = found.unseenDeletions().isEmpty() ? Long.MAX_VALUE : hunk.action.seenSeq();
+                disputes.removeFault(
+                        fragment.marked().subtract(edit.inserted),
+                        fragment.fault(),
+                        dispute -> dispute.seq() <= lastSeq);
+            }
+        }
+        return hasFault;
+    }
+
+    /** Returns the characters that the author may have taken for something else, because a deletion had only just appeared. */
+    private IdList listMisread() {
+        IdList misread = IdList.EMPTY;
+        for (Hunk rival : found.unseenDeletions()) {
+            boolean isAimedAtDeleted = hunk.inserted.isEmpty()
+                    && !hunk.screenEnds.intersect(rival.neighbors).isEmpty();
+            misread = misread.concat(isAimedAtDeleted ? rival.neighbors : rival.wordParts);
+        }
+        return misread;
+    }
+
+    private boolean isWritten(Fragment fragment) {
+        if (writtenHashes.contains(fragment.hash())) {
+            return true;
+        }
+        if (!hasReadRivals) {
+            hasReadRivals = true;
+            addTyped(hunk);
+            List<Collision> collisions = found.collisions();
+            for (Collision collision :
+                    collisions.subList(Math.max(0, collisions.size() - MAX_RIVAL_COUNT), collisions.size())) {
+                Hunk rival = collision.rival();
+                if (rival.screenChange != null && !rival.hasLostNeighbor && !Touches.isHiddenFrom(rival, hunk.action)) {
+                    addWritten(rival, listCreatedOnScreen(rival, null));
+                    addTyped(rival);
+                }
+            }
+        }
+        return writtenHashes.contains(fragment.hash())
+                || (fragment.fault() == Dispute.UNWRITTEN_TRIPLE && fragment.hasSpace() && sharesIndexWithTypist());
+    }
+
+    /** Adds what {@code author} writes without the keys of other users that have only just appeared. */
+    private void addTyped(Hunk author) {
+        if (isTypingOrReturning(author) && !author.hasLostNeighbor) {
+            addWritten(author, listCreatedOnScreen(author, ids -> removeUnseenKeys(ids, author.action)));
+        }
+    }
+
+    /** Returns whether only the keys of other online users keep the hunk's logged fragments from being its own. */
+    private boolean sharesIndexWithTypist() {
+        if (sharesIndexWithTypist == null) {
+            sharesIndexWithTypist = isTypingOrReturning(hunk)
+                    && listCreatedInLog(ids -> removeUnseenKeys(ids, hunk.action)).stream()
+                            .allMatch(fragment -> fragment.fault() == Dispute.UNWRITTEN_WORD
+                                    || writtenHashes.contains(fragment.hash()));
+        }
+        return sharesIndexWithTypist;
+    }
+
+    private static boolean isTypingOrReturning(Hunk hunk) {
+        return hunk.getEdit().isTyping || (hunk.removed.isEmpty() && hunk.hasReturned());
+    }
+
+    private IdList removeUnseenKeys(IdList ids, Action action) {
+        var kept = new IdList.Builder();
+        for (int run = 0; run < ids.getRunCount(); run++) {
+            Edit origin = window.findEdit(Window.getOriginSeq(ids.getRunStart(run)));
+            boolean isUnseenKey = origin != null
+                    && origin.isTyping
+                    && origin.seq > action.seenSeq()
+                    && origin.client != action.edit().client
+                    && (origin.seq <= action.screenSeq()
+                            || action.edit().timeMillis - origin.timeMillis <= MAX_DISPLAY_DELAY_MILLIS);
+            kept.addRun(ids.getRunStart(run), isUnseenKey ? ids.getRunStart(run) : ids.getRunEnd(run));
+        }
+        window.work.addUnits(ids.getRunCount() / 4);
+        return kept.build();
+    }
+
+    private void addWritten(Hunk author, List<Fragment> fragments) {
+        Action action = author.action;
+        for (Fragment fragment : fragments) {
+            if (window.selectSeen(fragment.ids(), action.edit(), action.seenSeq())
+                            .getLength()
+                    == fragment.ids().getLength()) {
+                writtenHashes.add(fragment.hash());
+            }
+        }
+    }
+
+    private List<Fragment> listCreatedOnScreen(Hunk author, @Nullable UnaryOperator<IdList> filter) {
+        Edit edit = author.getEdit();
+        Change change = author.screenChange;
+        return change == null || edit.action != author.action || edit.screenBefore == null || edit.screen == null
+                ? List.of()
+                : listCreated(
+                        edit.screenBefore,
+                        edit.screen,
+                        author.action.changes(),
+                        change.resultIndex(),
+                        change.getResultEndIndex(),
+                        author.action.readableSeq(),
+                        filter);
+    }
+
+    private List<Fragment> listCreatedInLog(@Nullable UnaryOperator<IdList> filter) {
+        long seq = hunk.getEdit().seq;
+        List<Fragment> fragments = new ArrayList<>();
+        for (Change change : hunk.loggedChanges) {
+            boolean hasText = change.resultIndex() <= hunk.loggedIndex
+                    && hunk.loggedIndex < change.getResultEndIndex()
+                    && !hunk.inserted.isEmpty();
+            int start = hasText ? hunk.loggedIndex : change.resultIndex();
+            int end = hasText ? start + hunk.inserted.getLength() : change.getResultEndIndex();
+            if (hasText || change.insertLength() == 0) {
+                fragments.addAll(listCreated(
+                        window.getVersion(seq - 1),
+                        window.getVersion(seq),
+                        hunk.getEdit().changes,
+                        start,
+                        end,
+                        0,
+                        filter));
+            }
+        }
+        return fragments;
+    }
+
+    /** Returns the fragments at {@code start} and {@code end} of {@code after} that {@code before} does not have . */
+    private List<Fragment> listCreated(
+            IdRope before,
+            IdRope after,
+            List<Change> changes,
+            int start,
+            int end,
+            long readableSeq,
+            @Nullable UnaryOperator<IdList> filter) {
+        var reader = new Fragments(window, readableSeq);
+        Set<Long> knownHashes = new HashSet<>();
+        Set<Integer> baseIndexes = new LinkedHashSet<>();
+        for (int index : listEnds(start, end)) {
+            for (Change change : Change.listNearChanges(changes, index, WordBoundaries.CONTEXT_LENGTH)) {
+                if (!change.isFormat()) {
+                    baseIndexes.add(change.index());
+                    baseIndexes.add(change.getEndIndex());
+                }
+            }
+        }
+        for (int index : baseIndexes) {
+            (filter == null
+                            ? reader.listFragments(before, index, true)
+                            : reader.listFragments(before, index, true, filter))
+                    .forEach(fragment -> knownHashes.add(fragment.hash()));
+        }
+        List<Fragment> created = new ArrayList<>();
+        for (int index : listEnds(start, end)) {
+            for (Fragment fragment : filter == null
+                    ? reader.listFragments(after, index, false)
+                    : reader.listFragments(after, index, false, filter)) {
+                if (knownHashes.add(fragment.hash())) {
+                    created.add(fragment);
+                }
+            }
+        }
+        return created;
+    }
+
+    private static int[] listEnds(int start, int end) {
+        return start == end ? new int[] {start} : new int[] {start, end};
+    }
 }

@@ -1,7 +1,7 @@
 package dev.lattice.conflict;
 
-import dev.lattice.conflict.Fragments.Fragment;
-import dev.lattice.conflict.Fragments.Key;
+import dev.lattice.conflict.TaggedFragments.Fragment;
+import dev.lattice.conflict.TaggedFragments.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,13 +41,15 @@ final class SafetyOracle {
             long marksSeq,
             List<Integer> dismissedFamilies) {}
 
-    record Fault(String reason, int start, int end) {}
+    /** @param isOptional whether it needs no mark: it separates the words of users who may have seen each other, or is the earlier of two copies */
+    record Fault(String reason, int start, int end, boolean isOptional) {}
 
     private record LoggedEvent(Event event, long seq, String client) {}
 
     private record FamilyFault(String reason, long seq) {}
 
     private final Set<Key> writtenKeys = new HashSet<>();
+    private final Set<Key> optionalKeys = new HashSet<>();
     private final Map<Integer, List<LoggedEvent>> eventsByFamily = new HashMap<>();
     private final Map<Integer, FamilyFault> faultsByFamily = new HashMap<>();
     private final Set<Integer> acceptedFamilies = new HashSet<>();
@@ -59,14 +61,22 @@ final class SafetyOracle {
                 .map(character -> character.tag().family)
                 .filter(family -> !families.add(family))
                 .forEach(duplicatedFamilies::add);
+        // Composition keeps only the last format of a character.
+        Map<Integer, Event> lastFormats = new HashMap<>();
+        actions.forEach(action -> action.events.stream()
+                .filter(event -> event.event instanceof Format)
+                .forEach(event -> lastFormats.put(event.family, event.event)));
         for (UserAction action : actions) {
             writtenKeys.addAll(action.writtenKeys);
             for (int family : action.dismissedFamilies) {
                 faultsByFamily.computeIfPresent(family, (key, fault) -> fault.seq <= action.marksSeq ? null : fault);
                 acceptedFamilies.add(family);
             }
-            action.events.forEach(
-                    event -> recordEvent(event.family, new LoggedEvent(event.event, seq, client), action.seenSeq));
+            for (FamilyEvent event : action.events) {
+                if (!(event.event instanceof Format) || lastFormats.get(event.family) == event.event) {
+                    recordEvent(event.family, new LoggedEvent(event.event, seq, client), action.seenSeq);
+                }
+            }
         }
     }
 
@@ -98,34 +108,50 @@ final class SafetyOracle {
 
     List<Fault> listFaults(List<Tagged> head) {
         List<Fault> faults = new ArrayList<>();
-        for (Fragment fragment : Fragments.listFragments(head)) {
-            if (!writtenKeys.contains(fragment.key())
-                    && (fragment.key().isWord() || !separatesTypists(head, fragment))) {
-                faults.add(new Fault(fragment.key().isWord() ? "word" : "triple", fragment.start(), fragment.end()));
+        for (Fragment fragment : TaggedFragments.listFragments(head)) {
+            if (!fragment.key().isWord()
+                    && !writtenKeys.contains(fragment.key())
+                    && separatesTypists(head, fragment, false)) {
+                (separatesTypists(head, fragment, true) ? writtenKeys : optionalKeys).add(fragment.key());
+            }
+            if (!writtenKeys.contains(fragment.key())) {
+                faults.add(new Fault(
+                        fragment.key().isWord() ? "word" : "triple",
+                        fragment.start(),
+                        fragment.end(),
+                        optionalKeys.contains(fragment.key())));
             }
         }
         Map<Integer, Integer> counts = new HashMap<>();
         head.forEach(character -> counts.merge(character.tag().family, 1, Integer::sum));
+        Map<Integer, Long> lastSeqs = new HashMap<>();
+        head.forEach(character -> lastSeqs.merge(character.tag().family, character.tag().seq, Math::max));
         for (int index = 0; index < head.size(); index++) {
             int family = head.get(index).tag().family;
             FamilyFault fault = duplicatedFamilies.contains(family) ? null : faultsByFamily.get(family);
             boolean isDuplicate = counts.getOrDefault(family, 0) > 1 && !acceptedFamilies.contains(family);
             if (head.get(index).value() != ' ' && (isDuplicate || fault != null)) {
-                faults.add(new Fault(isDuplicate || fault == null ? "duplicate" : fault.reason, index, index + 1));
+                faults.add(new Fault(
+                        isDuplicate || fault == null ? "duplicate" : fault.reason,
+                        index,
+                        index + 1,
+                        isDuplicate && head.get(index).tag().seq < lastSeqs.getOrDefault(family, 0L)));
             }
         }
         return faults;
     }
 
     /** Returns whether a triple has a space or a newline, and two online users have typed in it or in the words beside it. */
-    private static boolean separatesTypists(List<Tagged> head, Fragment triple) {
+    private static boolean separatesTypists(List<Tagged> head, Fragment triple, boolean isOnline) {
         int start = triple.start();
         int end = triple.end();
         if (start > 0 && head.subList(start, end).stream().noneMatch(Tagged::isSpace)) {
             return false;
         }
         long typistCount = head.subList(Math.max(0, start - 1), Math.min(head.size(), end + 1)).stream()
-                .filter(character -> character.tag().isTyped)
+                .filter(character -> isOnline
+                        ? character.tag().isTyped && character.tag().isOnline
+                        : character.tag().isTyped || character.tag().source != null)
                 .map(character -> character.tag().client)
                 .distinct()
                 .count();

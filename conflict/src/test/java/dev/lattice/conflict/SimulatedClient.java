@@ -212,6 +212,7 @@ final class SimulatedClient {
     private static boolean adjoinsChange(Delta edit, Delta remote) {
         return Change.listChanges(edit).stream()
                 .anyMatch(own -> Change.listChanges(remote).stream()
-                        .anyMatch(other -> own.index() <= other.getEndIndex() && other.index() <= own.getEndIndex()));
+                        .anyMatch(other ->
+                                own.index() <= other.getEndIndex() + 1 && other.index() <= own.getEndIndex() + 1));
     }
 }

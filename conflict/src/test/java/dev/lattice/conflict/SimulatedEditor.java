@@ -1,9 +1,9 @@
 package dev.lattice.conflict;
 
-import dev.lattice.conflict.Fragments.Key;
 import dev.lattice.conflict.SafetyOracle.FamilyEvent;
 import dev.lattice.conflict.SafetyOracle.UserAction;
 import dev.lattice.conflict.Tagged.Tag;
+import dev.lattice.conflict.TaggedFragments.Key;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
@@ -299,6 +299,7 @@ final class SimulatedEditor {
             }
             Tag tag = owner.createTag(source == null || address == null ? null : source.character.tag(), client.name);
             tag.isTyped = intent.isKey;
+            tag.isOnline = client.isOnline;
             inserted.add(new Tagged(value, source != null && source.character.isStruck(), tag));
         }
         List<Tagged> after = Tagged.applyDelta(before, delta, inserted);
@@ -375,7 +376,10 @@ final class SimulatedEditor {
         List<Key> keys = new ArrayList<>();
         if (intent.lostNeighbor == null) {
             keys.addAll(actions.listWrittenKeys(intent.oldKeys));
-            keys.addAll(intent.isKey ? actions.listTypedKeys() : List.of());
+            keys.addAll(
+                    intent.isKey || !intent.sources.isEmpty() || intent.undoneStep.seenSeq > 0
+                            ? actions.listTypedKeys(intent.oldKeys)
+                            : List.of());
         }
         List<FamilyEvent> events = actions.listEvents(Change.listChanges(delta));
         intent.undoneStep.lostInserts.forEach(

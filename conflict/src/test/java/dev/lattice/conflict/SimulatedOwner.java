@@ -50,8 +50,8 @@ final class SimulatedOwner {
             characters.get(characters.size() - 1).tag().seq = 1;
         }
         versions.add(characters);
-        var keys = Fragments.listFragments(characters).stream()
-                .map(Fragments.Fragment::key)
+        var keys = TaggedFragments.listFragments(characters).stream()
+                .map(TaggedFragments.Fragment::key)
                 .toList();
         oracle.recordEntry(1, "creator", List.of(new UserAction(0, keys, List.of(), 0, List.of())), characters);
         detector = ConflictDetector.create(log, 1);
@@ -81,6 +81,7 @@ final class SimulatedOwner {
         bridges.put(submission.clientId, new Bridge(baseSeq, edits));
         Delta delta = transformEdits(edits, baseSeq, getHeadSeq()).get(0).delta;
         appendEntry(submission, delta);
+        LoggedEdit logged = log.getEdit(getHeadSeq());
         for (var repair = detector.createRepair(); repair != null; repair = detector.createRepair()) {
             var declaration = Declaration.createPlain(getHeadSeq(), getHeadSeq(), null);
             String clientId = ConflictDetector.REPAIR_CLIENT_PREFIX + getHeadSeq();
@@ -89,6 +90,7 @@ final class SimulatedOwner {
                             repair.user(), clientId, 1, repair.delta(), false, declaration, List.of(), List.of()),
                     repair.delta());
         }
+        onEntry.accept(logged);
     }
 
     void removeBridge(String clientId) {
@@ -129,7 +131,6 @@ final class SimulatedOwner {
         } else if (seq > 2000) {
             versions.set((int) seq - 2000, List.of());
         }
-        onEntry.accept(logged);
     }
 
     /** Returns the head with its conflicts in brackets, and bars for newlines. */

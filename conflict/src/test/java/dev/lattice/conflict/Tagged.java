@@ -21,8 +21,8 @@ record Tagged(char value, boolean isStruck, Tag tag) {
         /** The entry that inserts it. */
         long seq = Long.MAX_VALUE;
 
-        /** Whether an online user typed it as a key. */
         boolean isTyped;
+        boolean isOnline;
 
         Tag(int family, @Nullable Tag source, String client) {
             this.family = family;

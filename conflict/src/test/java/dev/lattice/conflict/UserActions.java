@@ -1,8 +1,8 @@
 package dev.lattice.conflict;
 
-import dev.lattice.conflict.Fragments.Fragment;
-import dev.lattice.conflict.Fragments.Key;
 import dev.lattice.conflict.SafetyOracle.FamilyEvent;
+import dev.lattice.conflict.TaggedFragments.Fragment;
+import dev.lattice.conflict.TaggedFragments.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,14 +11,14 @@ import java.util.stream.Collectors;
 /** Describes one action of a user to the {@link SafetyOracle}, from the screens before and after it. */
 record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged> after) {
     static Set<Key> listKeys(List<Tagged> text) {
-        return Fragments.listFragments(text).stream().map(Fragment::key).collect(Collectors.toSet());
+        return TaggedFragments.listFragments(text).stream().map(Fragment::key).collect(Collectors.toSet());
     }
 
     /** Returns the new fragments of characters that the user had seen, apart from those that return as they were in {@code oldKeys}. */
     List<Key> listWrittenKeys(Set<Key> oldKeys) {
         Set<Key> beforeKeys = listKeys(before);
         List<Key> keys = new ArrayList<>();
-        for (Fragment fragment : Fragments.listFragments(after)) {
+        for (Fragment fragment : TaggedFragments.listFragments(after)) {
             List<Tagged> characters = after.subList(fragment.start(), fragment.end());
             boolean isOld = beforeKeys.contains(fragment.key())
                     || (oldKeys.contains(fragment.key()) && characters.stream().allMatch(this::isRevived));
@@ -30,15 +30,15 @@ record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged
     }
 
     /** Returns what a typist writes without the keys of other typists that have just appeared. */
-    List<Key> listTypedKeys() {
+    List<Key> listTypedKeys(Set<Key> oldKeys) {
         var typed = new UserActions(client, seenSeq, removeUnseenKeys(before), removeUnseenKeys(after));
-        return typed.listWrittenKeys(Set.of());
+        return typed.listWrittenKeys(oldKeys);
     }
 
     /** Returns the fragments that have one of {@code dismissed}. */
     List<Key> listAcceptedKeys(List<Tagged> dismissed) {
         Set<Tagged.Tag> tags = dismissed.stream().map(Tagged::tag).collect(Collectors.toSet());
-        return Fragments.listFragments(after).stream()
+        return TaggedFragments.listFragments(after).stream()
                 .filter(fragment -> after.subList(fragment.start(), fragment.end()).stream()
                         .anyMatch(character -> tags.contains(character.tag())))
                 .map(Fragment::key)
@@ -68,7 +68,7 @@ record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged
                 int family = character.tag().family;
                 if (character.tag().source != null) {
                     events.add(new FamilyEvent(family, new SafetyOracle.Revival(character.isStruck())));
-                } else if (isInLine && !character.isSpace()) {
+                } else if (isInLine && !character.isSpace() && !character.isStruck()) {
                     events.add(new FamilyEvent(
                             before.get(change.index() - 1).tag().family,
                             new SafetyOracle.Insertion(family, right.tag().family)));
@@ -91,6 +91,7 @@ record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged
     }
 
     private boolean isRevived(Tagged character) {
-        return (character.tag().source != null && character.tag().client.equals(client)) || character.value() == '\n';
+        return (character.tag().source != null && SimulatedClient.findTag(before, character) < 0)
+                || character.value() == '\n';
     }
 }

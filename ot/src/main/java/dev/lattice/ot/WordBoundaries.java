@@ -42,6 +42,15 @@ public final class WordBoundaries {
         return (unit >= 'a' && unit <= 'z') || (unit >= 'A' && unit <= 'Z');
     }
 
+    /** Counts the digits beside {@code index} in the direction of {@code step}, up to one more than a group has. */
+    private static int countDigits(CharSequence text, int index, int step) {
+        int count = 0;
+        while (count <= GROUP_LENGTH && isDigit(text, index + step * (count + 1))) {
+            count++;
+        }
+        return count;
+    }
+
     private static boolean isDigit(CharSequence text, int index) {
         return index >= 0 && index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
     }
@@ -53,9 +62,7 @@ public final class WordBoundaries {
                 return true;
             }
             if (GROUP_SPACES.indexOf(unit) >= 0) {
-                return isDigit(text, index + 2)
-                        && isDigit(text, index + GROUP_LENGTH)
-                        && !isDigit(text, index + GROUP_LENGTH + 1);
+                return countDigits(text, index, 1) == GROUP_LENGTH && countDigits(text, index, -1) <= GROUP_LENGTH;
             }
         }
         return INNER_PUNCTUATION.indexOf(unit) >= 0

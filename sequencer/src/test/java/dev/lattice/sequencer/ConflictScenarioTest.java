@@ -36,24 +36,24 @@ class ConflictScenarioTest {
             The Lessor pays  | a1:The [L>];b1:The Lesso[r>]                        | The <esso> pays
             The Lessor pays  | a1:The [Lessor >];b1:The Lessor[>s]                 | The <spays>
             The Lessor pays  | a1:The Lessor[> now];b1:The Lessor[>s]              | The <Lessor nows> pays
-            The Lessor pays  | a1:The Lessor [>not ];b1:The Lessor [>not ]         | The Lessor <not not pays>
-            The Lessor pays  | a1:The Lessor [>not ];b1:The Lessor [>never ]       | The Lessor <not never pays>
+            The Lessor pays  | a1:The Lessor [>not ];b1:The Lessor [>not ]         | The Lessor <not not >pays
+            The Lessor pays  | a1:The Lessor [>not ];b1:The Lessor [>never ]       | The Lessor <not never >pays
             The Lessor pays  | a1:The [Lessor>Buyer];b1:The [Lessor>Tenant]        | The <BuyerTenant> pays
             The Lessor pays  | a1:[The>A];b1:The Lessor [pays>owes]                | A Lessor owes
             Pay 2500 now     | a1:Pay 250[0>];b1:Pay [2500>3000]                   | Pay <3000> now
             Pay 250 now      | a1:Pay 250[>0];b1:Pay 250[>0]                       | Pay <25000> now
             Pay 250 now      | a1:Pay 25[0>];b1:Pay [2>]                           | Pay <5> now
-            Pay 5 now        | a1:Pay 5[>%];b1:Pay 5[>%]                           | Pay <5%%> now
+            Pay 5 now        | a1:Pay 5[>%];b1:Pay 5[>%]                           | Pay 5<%%> now
             For 24 months    | a1:For [24>12];b1:For 24 [months>weeks]             | For <12 weeks>
             Pay $250 now     | a1:Pay [$>€];b1:Pay $[250>300]                      | Pay <€300> now
             Pay -250 now     | a1:Pay [->];b1:Pay -[250>300]                       | Pay <300> now
             A non-exclusive  | a1:A [non->];b1:A non-[exclusive>transferable]      | A <transferable>
             On 2027-03-15    | a1:On 202[7>8];b1:On 2027-03-[15>31]                | On <2028-03-31>
             Pay 1 000 000    | a1:Pay [1>2];b1:Pay 1 000 [000>500]                 | Pay <2 000 500>
-            付一百五十元     | a1:付[一>二];b1:付一百五[十>]                       | <付二百五元>
+            付一百五十元     | a1:付[一>二];b1:付一百五[十>]                       | 付<二百五>元
             Fees/End         | a1:Fees/[>Tax/];b1:Fees/[>Law/]                     | Fees/Tax/Law/End
             Fees/Tax/End     | a1:Fees/[Tax/>];b1:Fees/[>Law/]                     | Fees/Law/End
-            Fees/Tax/End     | a1:Fees/[Tax/>];b1:Fees/Tax[> due]                  | Fees/ <dueEnd>
+            Fees/Tax/End     | a1:Fees/[Tax/>];b1:Fees/Tax[> due]                  | Fees/< dueEnd>
             """)
     void marksTextThatNobodyWroteOnEveryChannel(String text, String steps, String expected) {
         for (Channel channel : Channel.values()) {
@@ -64,12 +64,12 @@ class ConflictScenarioTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             The Lessor pays  | a1:The Lesso[r>];b1:The Lesso[r>]                   | The Lesso pays
-            Is not due/End   | a1:Is [not >];b1:[Is not due/>]End[>/];b3:End/[>^Is not due]                    | End/Is <not> due
-            Is not due/End   | b1:[Is not due/>];a1:Is [not >];b3:[>^Is not due/]                              | Is <not> due/End
+            Is not due/End   | a1:Is [not >];b1:[Is not due/>]End[>/];b3:End/[>^Is not due]                    | End/Is <not >due
+            Is not due/End   | b1:[Is not due/>];a1:Is [not >];b3:[>^Is not due/]                              | Is <not >due/End
             Pay 250/End      | a1:Pay [250>300];b1:[Pay 250/>];b3:300End[>^Pay 250]                            | <300EndPay 250>
-            It shall not pay | a1:It shall [not >];b1:It shall [not >];b3:It shall [>^not ]                    | It shall <not> pay
+            It shall not pay | a1:It shall [not >];b1:It shall [not >];b3:It shall [>^not ]                    | It shall <not >pay
             It shall not pay | a1:It shall [not >];b1:It shall [not >];b3:It shall [>not ]                     | It shall not pay
-            It shall not pay | a1:It [shall not >];b1:It shall [not >];a3:It [>^shall not ]                    | It shall <not> pay
+            It shall not pay | a1:It [shall not >];b1:It shall [not >];a3:It [>^shall not ]                    | It shall <not >pay
             In 5 days        | a1:In [5>];b1:In [5>];b3:In [>5];b4:In 5[>0]                                    | In 50 days
             Ship goods now   | a1:Ship [goods >];b1:Ship [goods >];b3:Ship [>goods and parts ]                 | Ship goods and parts now
             Is not due/End   | a1:Is [not >];b1:[Is not due/>];b3:End[>/Audits must not disrupt]               | End/Audits must not disrupt

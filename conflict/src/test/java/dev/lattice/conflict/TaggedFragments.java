@@ -6,9 +6,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The words of a text, and its triples of adjacent characters in one line, by the families of their characters. */
-final class Fragments {
+final class TaggedFragments {
     /** The documented definition of a word, for the characters of the schedules. */
-    private static final Pattern WORD = Pattern.compile("(?:\\w|(?<=\\w)[.,](?=\\w)|(?<=\\d) (?=\\d{3}(?!\\d)))+");
+    private static final Pattern WORD =
+            Pattern.compile("(?:\\w|(?<=\\w)[.,](?=\\w)|(?<=\\d)(?<!\\d{4}) (?=\\d{3}(?!\\d)))+");
 
     private static final int LINE_END = -1;
 
@@ -16,7 +17,7 @@ final class Fragments {
 
     record Fragment(Key key, int start, int end) {}
 
-    private Fragments() {}
+    private TaggedFragments() {}
 
     static List<Fragment> listFragments(List<Tagged> text) {
         List<Fragment> fragments = new ArrayList<>();

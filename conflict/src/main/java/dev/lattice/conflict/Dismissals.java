@@ -1,0 +1,152 @@
+package dev.lattice.conflict;
+
+import dev.lattice.conflict.ActionReader.DeclaredAction;
+import dev.lattice.conflict.Passages.DisputedRun;
+import dev.lattice.protocol.Declaration.Dismissal;
+import dev.lattice.protocol.Declaration.Range;
+import dev.lattice.protocol.RestoreClientId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Ends the disputes that the head entry accepts, and the passages that it leaves without a fault. */
+final class Dismissals {
+    /** Such a passage stays marked, so that one key reads a bounded number of runs. */
+    private static final int MAX_FAULTLESS_RUN_COUNT = 512;
+
+    private static final int FIRST_RADIUS = 8;
+
+    /** Further dismissals of one edit are ignored. */
+    private static final long MAX_WORK_UNITS = 2_000_000;
+
+    private final Window window;
+    private final Disputes disputes;
+
+    Dismissals(Window window, Disputes disputes) {
+        this.window = window;
+        this.disputes = disputes;
+    }
+
+    /** Notes what the head entry accepts, and ends those disputes if it {@code isChecked}. */
+    void applyDismissals(DeclaredAction declared, List<Dismissal> dismissals, boolean isChecked) {
+        Action action = declared.action();
+        if (isChecked && !disputes.isEmpty()) {
+            applyImpliedDismissals(declared);
+        }
+        List<Passage> passages = null;
+        long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
+        for (Dismissal dismissal : dismissals) {
+            if (window.work.getUnitCount() > maxUnitCount) {
+                break;
+            }
+            IdList ids = IdList.EMPTY;
+            Range range = dismissal.range();
+            if (range.length() > 0 && declared.isKnown()) {
+                ids = Passages.widenToSeparators(
+                        window, disputes, declared.screen(), range.index(), range.index() + range.length());
+            } else if (range.length() == 0 && dismissal.conflictId() != 0) {
+                IdRope version = window.getVersion(window.getHeadSeq() - 1);
+                passages =
+                        passages == null ? new Passages(window, disputes, version, Map.of()).listPassages() : passages;
+                window.work.addUnits(passages.size() / 16);
+                for (Passage passage : passages) {
+                    ids = passage.id() == dismissal.conflictId()
+                            ? version.slice(passage.outerStart(), passage.outerEnd())
+                            : ids;
+                }
+            }
+            long marksSeq = Math.min(dismissal.marksSeq(), window.getHeadSeq() - 1);
+            window.work.addUnits(ids.getRunCount());
+            disputes.removeDisputes(ids.subtract(action.removed()), dispute -> dispute.seq() <= marksSeq);
+            if (dismissals.size() == 1) {
+                action.edit().dismissed = declared.screen()
+                        .slice(range.index(), range.index() + range.length())
+                        .subtract(action.removed());
+            }
+        }
+    }
+
+    /** Disputes again what {@code choice} accepted, if disputed text that it deleted has {@code returned}. */
+    void revertDismissals(Edit choice, IdList returned) {
+        List<Party> parties = new ArrayList<>();
+        disputes.runs.visitRuns(
+                returned, (startId, endId, dispute) -> parties.addAll(dispute == null ? List.of() : dispute.parties()));
+        if (!parties.isEmpty() && !choice.dismissed.isEmpty()) {
+            disputes.addDispute(choice.dismissed, Dispute.LOST_CHANGE, false, Party.mergeParties(List.of(), parties));
+        }
+    }
+
+    private void applyImpliedDismissals(DeclaredAction declared) {
+        Action action = declared.action();
+        for (Hunk hunk : declared.hunks()) {
+            // Otherwise the spaces in and around a retyped passage would keep its mark.
+            IdList separators = window.selectPresent(hunk.separators);
+            disputes.runs.visitRuns(separators, (startId, endId, dispute) -> {
+                IdList ids = IdList.fromRun(startId, (int) (endId - startId));
+                if (dispute != null
+                        && dispute.seq() <= action.seenSeq()
+                        && (dispute.isSeparator() || window.readText(ids, 0).isBlank())) {
+                    disputes.removeFault(ids, Dispute.LOST_CHANGE, any -> true);
+                }
+            });
+        }
+        RestoreClientId.parseClientId(action.edit().client.clientId())
+                .ifPresent(restore -> disputes.removeDisputes(
+                        window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE),
+                        dispute -> dispute.firstSeq() > restore.seq() && dispute.seq() <= action.screenSeq()));
+    }
+
+    /** Ends each series of adjacent disputed characters within {@code reach} of {@code changes} in which none has a fault. */
+    void removeFaultless(List<Change> changes, int reach) {
+        int checkedEnd = 0;
+        for (Change change : disputes.isEmpty() ? List.<Change>of() : changes) {
+            int start = Math.max(checkedEnd, change.resultIndex() - Math.max(reach, FIRST_RADIUS));
+            int end = change.getResultEndIndex() + Math.max(reach, FIRST_RADIUS);
+            List<DisputedRun> runs =
+                    change.isFormat() ? List.of() : Passages.listRuns(disputes, window.getHead(), start, end);
+            for (int first = 0, next = 1; first < runs.size(); first = next++) {
+                int faults = runs.get(first).dispute().faults();
+                for (;
+                        next < runs.size()
+                                && runs.get(next).index() == runs.get(next - 1).getEnd();
+                        next++) {
+                    faults |= runs.get(next).dispute().faults();
+                }
+                int seriesStart = faults == Dispute.NO_FAULT
+                        ? findFaultlessEnd(runs.get(first).index(), -1)
+                        : -1;
+                int seriesEnd = seriesStart < 0
+                        ? -1
+                        : findFaultlessEnd(runs.get(next - 1).getEnd(), 1);
+                if (seriesEnd >= 0) {
+                    disputes.removeDisputes(window.getHead().slice(seriesStart, seriesEnd), dispute -> true);
+                }
+            }
+            checkedEnd = change.isFormat() ? checkedEnd : end;
+        }
+    }
+
+    /** Returns where the disputed characters from {@code index} end in the direction of {@code step}, or -1 if one has a fault. */
+    private int findFaultlessEnd(int index, int step) {
+        int end = index;
+        for (int radius = FIRST_RADIUS, runCount = 0; runCount < MAX_FAULTLESS_RUN_COUNT; radius *= 2) {
+            int limit = end + step * radius;
+            List<DisputedRun> runs =
+                    Passages.listRuns(disputes, window.getHead(), Math.min(end, limit), Math.max(end, limit));
+            for (int count = 0; count < runs.size(); count++, runCount++) {
+                DisputedRun run = runs.get(step > 0 ? count : runs.size() - 1 - count);
+                if ((step > 0 ? run.index() : run.getEnd()) != end) {
+                    return end;
+                }
+                if (run.dispute().faults() != Dispute.NO_FAULT) {
+                    return -1;
+                }
+                end += step * run.length();
+            }
+            if (end != limit) {
+                return end;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,127 @@
+package dev.lattice.conflict;
+
+import dev.lattice.ot.WordBoundaries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Reads the words and the triples of adjacent characters around an index. Two are equal if their IDs are, and all newlines are alike. */
+final class Fragments {
+    private static final int CONTEXT_LENGTH = WordBoundaries.CONTEXT_LENGTH;
+    private static final int SHORT_RADIUS = 24;
+    private static final int LONG_RADIUS = ConflictDetector.MAX_WORD_LENGTH + 2 * CONTEXT_LENGTH;
+
+    /** A filter can remove a sentence that another user is typing. */
+    private static final int FILTERED_RADIUS = 512;
+
+    private static final long NEWLINE_KEY = -1;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /**
+     * @param ids all its characters but newlines
+     * @param marked the middle of a triple, or a whole word
+     * @param fault what it is if nobody wrote it
+     * @param isSeparator whether {@code marked} is a space or punctuation
+     * @param hasSpace whether it has whitespace, or starts the document
+     */
+    record Fragment(long hash, IdList ids, IdList marked, int fault, boolean isSeparator, boolean hasSpace) {}
+
+    private final Window window;
+    private final long readableSeq;
+
+    Fragments(Window window, long readableSeq) {
+        this.window = window;
+        this.readableSeq = readableSeq;
+    }
+
+    /** Returns the fragments that a change at {@code index} can have made. With {@code isWide}, it adds some that are farther away. */
+    List<Fragment> listFragments(IdRope rope, int index, boolean isWide) {
+        int reach = isWide ? 2 * CONTEXT_LENGTH : CONTEXT_LENGTH;
+        for (int radius = SHORT_RADIUS; ; radius = LONG_RADIUS) {
+            IdList ids = rope.slice(index - radius, index + radius);
+            String text = window.readText(ids, readableSeq);
+            int offset = Math.min(index, radius);
+            int start = findBoundary(text, offset - reach, -1);
+            int end = findBoundary(text, offset + reach, 1);
+            boolean hasStart = index <= radius || start >= CONTEXT_LENGTH;
+            boolean hasEnd = index + radius >= rope.getLength() || end <= text.length() - CONTEXT_LENGTH;
+            if ((hasStart && hasEnd) || radius == LONG_RADIUS) {
+                return listFragments(ids, text, offset, start, end);
+            }
+        }
+    }
+
+    /** Like the other method, for the characters that {@code filter} keeps. */
+    List<Fragment> listFragments(IdRope rope, int index, boolean isWide, UnaryOperator<IdList> filter) {
+        int reach = isWide ? 2 * CONTEXT_LENGTH : CONTEXT_LENGTH;
+        IdList left = IdList.EMPTY;
+        IdList right = IdList.EMPTY;
+        for (int radius = 2 * SHORT_RADIUS; radius <= FILTERED_RADIUS; radius *= 3) {
+            left = filter.apply(rope.slice(index - radius, index));
+            right = filter.apply(rope.slice(index, index + radius));
+            if ((left.getLength() >= SHORT_RADIUS || index <= radius)
+                    && (right.getLength() >= SHORT_RADIUS || index + radius >= rope.getLength())) {
+                break;
+            }
+        }
+        left = left.slice(left.getLength() - LONG_RADIUS, left.getLength());
+        IdList ids = left.concat(right.slice(0, LONG_RADIUS));
+        String text = window.readText(ids, readableSeq);
+        int offset = left.getLength();
+        return listFragments(
+                ids, text, offset, findBoundary(text, offset - reach, -1), findBoundary(text, offset + reach, 1));
+    }
+
+    private static int findBoundary(String text, int index, int step) {
+        int boundary = Math.max(0, Math.min(text.length(), index));
+        while (!WordBoundaries.isBoundary(text, boundary)) {
+            boundary += step;
+        }
+        return boundary;
+    }
+
+    /** Returns the triples that span {@code offset}, and the words of {@code [start, end)}. */
+    private List<Fragment> listFragments(IdList list, String text, int offset, int start, int end) {
+        long[] ids = list.toArray();
+        List<Fragment> fragments = new ArrayList<>();
+        window.work.addUnits(10);
+        for (int middle = Math.max(0, offset - 1); middle <= Math.min(offset, text.length() - 1); middle++) {
+            if (text.charAt(middle) != '\n') {
+                fragments.add(createFragment(ids, text, middle - 1, middle + 2, true));
+            }
+        }
+        for (int wordStart = start; wordStart < end; ) {
+            int wordEnd = findBoundary(text, wordStart + 1, 1);
+            fragments.add(createFragment(ids, text, wordStart, wordEnd, false));
+            wordStart = wordEnd;
+        }
+        return fragments;
+    }
+
+    private static Fragment createFragment(long[] ids, String text, int start, int end, boolean isTriple) {
+        long hash = isTriple ? 1 : 2;
+        var members = new IdList.Builder();
+        boolean hasSpace = false;
+        for (int index = start; index < end; index++) {
+            char unit = index < 0 || index >= text.length() ? '\n' : text.charAt(index);
+            hash = Long.rotateLeft((hash ^ (unit == '\n' ? NEWLINE_KEY : ids[index])) * HASH_MULTIPLIER, 29);
+            hasSpace |= Character.isWhitespace(unit);
+            if (unit != '\n' || !isTriple) {
+                members.addRun(ids[index], ids[index] + 1);
+            }
+        }
+        IdList memberIds = members.build();
+        char first = text.charAt(isTriple ? start + 1 : start);
+        boolean isSeparator = HunkReader.isSeparator(first) || first == '\n';
+        return isTriple
+                ? new Fragment(
+                        hash,
+                        memberIds,
+                        IdList.fromRun(ids[start + 1], 1),
+                        Dispute.UNWRITTEN_TRIPLE,
+                        isSeparator,
+                        hasSpace)
+                : new Fragment(
+                        hash, memberIds, memberIds, Dispute.UNWRITTEN_WORD, isSeparator && end - start == 1, hasSpace);
+    }
+}
