@@ -318,6 +318,32 @@ paths:
                         name: { type: string }
                   hasMore: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/names:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    get:
+      operationId: listNames
+      summary: Lists the display names of the users of the open conflicts and of the freeze.
+      x-required-role: viewer
+      responses:
+        "200":
+          description: Those of the users who have a name, ordered by user.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [authors]
+                properties:
+                  authors:
+                    type: array
+                    items:
+                      type: object
+                      required: [user, name]
+                      properties:
+                        user: { type: string }
+                        name: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/redline:
     parameters:
       - $ref: "#/components/parameters/DocumentId"

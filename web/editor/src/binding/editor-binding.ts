@@ -68,6 +68,7 @@ export class EditorBinding {
   #undisplayedChanges: UndisplayedChange[] = [];
   #frameRequestId: number | null = null;
   #lastEditMillis = -Infinity;
+  #lastRemoteAppendMillis = -Infinity;
 
   constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
     this.#liveDocument = liveDocument;
@@ -193,15 +194,21 @@ export class EditorBinding {
   #submitEdit(screenEdit: Delta, transaction: Transaction): void {
     const { doc } = this.view.state;
     const insertIndex = findFirstInsertIndex(screenEdit);
-    const insertsFirst = insertIndex !== null && insertsWholeLines(doc, screenEdit, insertIndex);
+    const isAppend = insertIndex !== null && appendsToLastLine(transaction, insertIndex);
+    // A concurrent Enter at the end of the last line has the index of an append, and must not take it to the new line.
+    // The append yields only to a user who is still typing there.
+    const insertsFirst = isAppend
+      ? getEditingTimeMillis() - this.#lastRemoteAppendMillis >= CONCURRENCY_MILLIS
+      : insertIndex !== null && insertsWholeLines(doc, screenEdit, insertIndex);
     const hasPriority =
       insertIndex === null ||
       insertsFirst ||
       this.#followsOwnTyping(insertIndex) ||
-      (appendsToLastLine(transaction, insertIndex) && this.#buffer.startsLineAt(insertIndex));
+      (isAppend && this.#buffer.startsLineAt(insertIndex));
     // Acknowledgements advance `seq` without a change.
     this.#declareDisplayedSeq();
-    const source = this.#sourceTracker.takeSources(transaction, screenEdit);
+    const sources = this.#sourceTracker.takeSources(transaction, screenEdit);
+    const source = sources.length > 0 ? sources : undefined;
     this.#buffer.rebase(doc, screenEdit, hasPriority, (rebasedEdit) => {
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
@@ -251,6 +258,7 @@ export class EditorBinding {
   #handleChange(change: Change): void {
     this.#buffer.append(change.delta);
     this.#remoteEnters.handleChange(change);
+    if (endsAt(change.delta, this.#liveDocument.getLength() - 1)) this.#lastRemoteAppendMillis = getEditingTimeMillis();
     this.#undisplayedChanges.push(change);
     if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#renderUnlessSelecting();
     this.#scheduleRender();
@@ -349,6 +357,11 @@ export class EditorBinding {
 function findFirstInsertIndex(edit: Delta): number | null {
   const opIndex = edit.ops.findIndex((op) => op.insert !== undefined);
   return opIndex < 0 ? null : new Delta(edit.ops.slice(0, opIndex)).length();
+}
+
+/** Returns whether the last change of `edit` ends at `index` of its result. */
+function endsAt({ ops }: Delta, index: number): boolean {
+  return ops.reduce((end, op) => end + (op.delete === undefined ? Delta.Op.length(op) : 0), 0) === index;
 }
 
 function appendsToLastLine({ before, doc }: Transaction, index: number): boolean {

@@ -159,11 +159,11 @@ class ConflictHighlighter implements PluginView {
   }
 }
 
-/** An empty passage is shown by the words on both sides of it. */
+/** A passage that is empty, or has only newlines, is shown by the words on both sides of it. */
 function convertRange(doc: Node, start: number, end: number): [from: number, to: number] {
   const [from, to] = [convertIndexToPosition(doc, start), convertIndexToPosition(doc, end)];
-  if (from < to) return expandToGraphemes(doc, from, to);
-  const { nodeBefore, nodeAfter } = doc.resolve(from);
+  if (doc.textBetween(from, to) !== "") return expandToGraphemes(doc, from, to);
+  const [{ nodeBefore }, { nodeAfter }] = [doc.resolve(from), doc.resolve(to)];
   const before = /\S*\s?$/u.exec(nodeBefore?.text?.slice(-20) ?? "")![0];
   const after = /^\s?\S*/u.exec(nodeAfter?.text?.slice(0, 20) ?? "")![0];
   return expandToGraphemes(doc, from - before.length, to + after.length);

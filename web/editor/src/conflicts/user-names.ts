@@ -1,10 +1,19 @@
 import type { LatticeDocument } from "@lattice-docs/client";
 import type { EditorContext } from "../app/context.js";
+import { throttleCalls } from "../app/dom.js";
 
 /** Returns the name of `user` if that user has the document open. */
 export function findUserName(liveDocument: LatticeDocument, user: string): string | undefined {
   if (user === liveDocument.user) return "You";
   return liveDocument.getParticipants().find((other) => other.user === user && other.name !== "")?.name;
+}
+
+/** Returns the names of the users of the open conflicts and of the freeze, or none if they cannot be read. */
+export async function readVisibleNames({ client, liveDocument }: EditorContext): Promise<Map<string, string>> {
+  const { authors } = await client
+    .requestJson<{ authors: { user: string; name: string }[] }>(`/v1/documents/${liveDocument.id}/names`)
+    .catch(() => ({ authors: [] }));
+  return new Map(authors.map(({ user, name }) => [user, name]));
 }
 
 /** The display names of the users of open conflicts, including users who have left. */
@@ -13,6 +22,8 @@ export class UserNames {
   readonly #onChange: () => void;
   /** A user whose name is being read, or who has none, maps to the ID. */
   readonly #namesByUser = new Map<string, string>();
+  /** One request serves all users of a conflict. */
+  readonly #scheduleRead = throttleCalls(() => void this.#readNames(), 0);
 
   constructor(context: EditorContext, onChange: () => void) {
     this.#context = context;
@@ -23,21 +34,12 @@ export class UserNames {
   getName(user: string): string {
     const name = findUserName(this.#context.liveDocument, user) ?? this.#namesByUser.get(user);
     this.#namesByUser.set(user, name ?? user);
-    if (name === undefined) void this.#readName(user);
+    if (name === undefined) this.#scheduleRead();
     return name ?? user;
   }
 
-  async #readName(user: string): Promise<void> {
-    const { client, liveDocument } = this.#context;
-    const name = await client
-      .getHistory(liveDocument.id)
-      .readAuthorNames()
-      .then(
-        (names) => names.get(user),
-        () => undefined,
-      );
-    if (name === undefined) return;
-    this.#namesByUser.set(user, name);
+  async #readNames(): Promise<void> {
+    for (const [user, name] of await readVisibleNames(this.#context)) this.#namesByUser.set(user, name);
     this.#onChange();
   }
 }

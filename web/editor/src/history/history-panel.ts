@@ -3,7 +3,7 @@ import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
 import { createButton, createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
-import { readNameLookup } from "./author-names.js";
+import { readVisibleNames } from "../conflicts/user-names.js";
 import { showFreezeDialog } from "./freeze-dialog.js";
 import { showNameDialog, showRestoreDialog } from "./version-dialogs.js";
 import { formatTime } from "./version-label.js";
@@ -144,10 +144,10 @@ export class HistoryPanel {
     try {
       const freeze = await this.#history.readFreeze();
       if (freeze === null) return;
-      const getName = await readNameLookup(this.#history);
+      const name = (await readVisibleNames(this.#context)).get(freeze.user) ?? freeze.user;
       this.#freezeSection.replaceChildren(
         createElement("strong", {}, `Frozen at version ${freeze.seq}`),
-        createElement("span", {}, `by ${getName(freeze.user)}, ${formatTime(freeze.time)}`),
+        createElement("span", {}, `by ${name}, ${formatTime(freeze.time)}`),
         createElement("span", {}, "SHA-256 ", createElement("code", {}, freeze.sha256)),
         createButton("Download the file with this hash", () => void this.#downloadExport("json", null), Download),
       );

@@ -1,5 +1,6 @@
 import { Delta, type LatticeError } from "@lattice-docs/client";
 import { expect } from "vitest";
+import { advanceClocks } from "../support/clock.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { type Scenario, test } from "../support/scenario.js";
 
@@ -82,12 +83,12 @@ test.for([
   await editor.select(7);
   await editor.compose("wan");
   await expect.poll(() => remote.getText(), POLL_OPTIONS).toContain("250wan");
-  // After this, neither the SDK nor the owner watches the composed word.
-  await editor.page.waitForTimeout(3500);
 
   await remote.submit(edit);
   await remote.submit(new Delta().retain(remote.getLength() - 1).insert("!"));
   await expect.poll(() => editor.getText(), POLL_OPTIONS).toContain("Last!");
+  // The withheld edit stays unseen, however long the composition lasts.
+  await advanceClocks(editor);
   await editor.commitComposition("万");
 
   await expect.poll(() => remote.getText(), POLL_OPTIONS).toContain("万");
@@ -104,7 +105,7 @@ test("a freeze during a composition displays the withheld edits", async ({ scena
   await editor.select(11);
   await editor.compose("mei");
   await expect.poll(() => remote.getText(), POLL_OPTIONS).toContain("pay.mei");
-  await remote.submit(new Delta().retain(3).delete(4));
+  await remote.submit(new Delta().retain(2).delete(4));
 
   expect(await freezeLatestVersion(scenario)).toBe("frozen");
 

@@ -1,41 +1,18 @@
-import { setTimeout as sleep } from "node:timers/promises";
+import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
-import { stopClock } from "../support/clock.js";
-import { chooseWording, expectConflict, goOffline, openWindows } from "../support/conflict-windows.js";
-import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
-import { type Scenario, test } from "../support/scenario.js";
-
-/** Selects the first `oldText`, and types `newText` over it or presses Backspace. */
-async function typeOver(editor: EditorWindow, oldText: string, newText: string): Promise<void> {
-  const index = (await editor.getText()).indexOf(oldText);
-  await editor.select(index, index + oldText.length);
-  await (newText === "" ? editor.press("Backspace") : editor.type(newText));
-}
-
-/** A newline in `text` is the Enter key. */
-async function typeAfter(editor: EditorWindow, precedingText: string, text: string): Promise<void> {
-  await editor.select((await editor.getText()).indexOf(precedingText) + precedingText.length);
-  await editor.type(text);
-}
-
-async function expectText(scenario: Scenario, editors: EditorWindow[], expected: string): Promise<void> {
-  for (const editor of editors) await scenario.expectConvergence(editor, expected);
-}
-
-async function expectMark(editors: EditorWindow[], expected: RegExp): Promise<void> {
-  for (const { page } of editors) {
-    const readMarkedText = async () => (await page.locator(".lattice-conflict").allTextContents()).join("");
-    await expect.poll(readMarkedText, POLL_OPTIONS).toMatch(expected);
-  }
-}
-
-/** A freeze waits for every conflict check, and fails if a conflict is open. */
-async function expectNoConflict(scenario: Scenario): Promise<void> {
-  const path = `/v1/documents/${scenario.documentId}`;
-  const operator = scenario.createClient("operator");
-  await operator.requestJson(`${path}/freeze`, { method: "POST", body: { latest: true } });
-  expect(await operator.requestJson(`${path}/conflicts`)).toMatchObject({ conflicts: [] });
-}
+import { advanceClocks } from "../support/clock.js";
+import {
+  chooseWording,
+  expectConflict,
+  expectMarks,
+  expectText,
+  goOffline,
+  listConflicts,
+  openWindows,
+  typeAfter,
+  typeOver,
+} from "../support/conflict-windows.js";
+import { test } from "../support/scenario.js";
 
 test("an offline undo deletes no letter of another user's typing", async ({ scenario }) => {
   const { alice, bob, aliceLink } = await openWindows(scenario, "See: Schedule A\nEnd\n");
@@ -63,7 +40,7 @@ test("an undo restores a word that another user's text there contains, and marks
   await alice.press("Mod+z");
 
   await expectText(scenario, [alice, bob], "It shall whether or not notified not be.\n");
-  await expectMark([alice, bob], /not/);
+  await expectMarks(scenario, [alice, bob], [/not/]);
 });
 
 test("two choices of wording are a new conflict, even if one contains the other", async ({ scenario }) => {
@@ -80,12 +57,11 @@ test("two choices of wording are a new conflict, even if one contains the other"
   await expectText(scenario, [bob], "It shall not deliver.\n");
   aliceLink.restore();
 
-  await expectMark([alice, bob], /shall.*shall/);
+  await expectMarks(scenario, [alice, bob], [/shall/]);
 });
 
 test("a collision is marked if its tab received it, typed on offline and closed", async ({ scenario }) => {
   const { alice, bob, aliceLink } = await openWindows(scenario, "Pay 250 now.\nEnd\n");
-  const resumeClock = await stopClock(alice);
   aliceLink.dropMessages("toServer");
   await typeOver(alice, "250", "5");
   await typeOver(bob, "250", "3");
@@ -93,7 +69,6 @@ test("a collision is marked if its tab received it, typed on offline and closed"
   await typeAfter(alice, "End", "s");
   aliceLink.dropMessages("toPage");
   const url = alice.page.url();
-  await resumeClock();
   await alice.waitForStatus("Offline, changes not yet saved");
   await alice.page.goto("about:blank");
 
@@ -101,20 +76,91 @@ test("a collision is marked if its tab received it, typed on offline and closed"
   await alice.page.goto(url);
 
   await expectText(scenario, [alice, bob], "Pay 35 now.\nEnds\n");
-  await expectMark([alice, bob], /^35$/);
+  await expectMarks(scenario, [alice, bob], ["35"]);
 });
 
-test("an undo of Enter is marked if it joins another user's paragraph to the next", async ({ scenario }) => {
+test.for([
+  { name: "empty", sentence: "" },
+  { name: "own", sentence: "Taxes are extra." },
+])("an undo of Enter and its $name line leaves another user's sentence there", async ({ sentence }, { scenario }) => {
   const { alice, bob } = await openWindows(scenario, "Fees are due.\nTermination\n");
-  await typeAfter(alice, "due.", "\n");
-  await expectText(scenario, [alice, bob], "Fees are due.\n\nTermination\n");
-  await typeAfter(bob, "due.\n", "Add 5%.");
-  await expectText(scenario, [alice, bob], "Fees are due.\nAdd 5%.\nTermination\n");
+  await typeAfter(alice, "due.", `\n${sentence}`);
+  await expectText(scenario, [alice, bob], `Fees are due.\n${sentence}\nTermination\n`);
+  await typeAfter(bob, `due.\n${sentence}`, " Add 5%.");
+  await expectText(scenario, [alice, bob], `Fees are due.\n${sentence} Add 5%.\nTermination\n`);
 
   await alice.press("Mod+z");
 
-  await expectMark([alice, bob], /\.Termination/);
+  await expectText(scenario, [alice, bob], "Fees are due.\n Add 5%.\nTermination\n");
 });
+
+test("an offline Backspace in each of two numbers that another user replaces is two conflicts", async ({
+  scenario,
+}) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "USD 2500 for 120 days\n");
+  await goOffline(alice, aliceLink);
+  for (const index of ["USD 2500".length, "USD 250 for 120".length]) {
+    await alice.select(index);
+    await alice.press("Backspace");
+  }
+  await typeOver(bob, "2500", "3000");
+  await typeOver(bob, "120", "90");
+  await expectText(scenario, [bob], "USD 3000 for 90 days\n");
+
+  aliceLink.restore();
+
+  await expectMarks(scenario, [alice, bob], ["3000", "90"]);
+  expect(await listConflicts(scenario)).toEqual([
+    ["3000", "alice: 250", "bob: 3000"],
+    ["90", "alice: 12", "bob: 90"],
+  ]);
+});
+
+test("keys that are sent into a cut connection get both wordings", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay $1,000 for 3 years.\n");
+  aliceLink.dropMessages("toServer", "toPage");
+  await typeOver(alice, "$1,000", "$1,200");
+  await typeOver(alice, "3", "5");
+  await typeOver(bob, "$1,000", "$950");
+  await typeAfter(bob, "for 3", "0");
+  await expectText(scenario, [bob], "Pay $950 for 30 years.\n");
+  await alice.waitForStatus("Offline, changes not yet saved");
+
+  aliceLink.restore();
+
+  await alice.waitForStatus("Saved");
+  expect((await listConflicts(scenario)).map(([, ...wordings]) => wordings)).toEqual([
+    ["alice: $1,200", "bob: $950"],
+    ["alice: 5", "bob: 30"],
+  ]);
+});
+
+test.for([
+  { state: "displayed", expected: [] },
+  { state: "undisplayed", expected: ["3000"] },
+])(
+  "a Backspace long after a $state replacement of its number has the marks $expected",
+  async ({ state, expected }, { scenario }) => {
+    const { editor, remote } = await scenario.start("USD 2500 now\nEnd\n");
+    const resumeFrames = await editor.suspendFrames();
+    await remote.submit(new Delta().retain(4).insert("3000").delete(4));
+    // This edit is acknowledged after the page has received the remote one.
+    await typeAfter(editor, "End", "!");
+    await editor.waitForStatus("Saved");
+    if (state === "displayed") {
+      await resumeFrames();
+      await editor.waitForText("USD 3000 now\nEnd!\n");
+    }
+    await advanceClocks(editor);
+
+    await editor.select("USD 2500".length);
+    await editor.press("Backspace");
+
+    if (state === "undisplayed") await resumeFrames();
+    await expectText(scenario, [editor], `USD ${state === "displayed" ? 300 : 3000} now\nEnd!\n`);
+    await expectMarks(scenario, [editor], expected);
+  },
+);
 
 test("two new clauses with numbers are no conflict", async ({ scenario }) => {
   const { alice, bob, aliceLink } = await openWindows(scenario, "Pay 250.\nEnd\n");
@@ -126,7 +172,7 @@ test("two new clauses with numbers are no conflict", async ({ scenario }) => {
   aliceLink.restore();
 
   await expectText(scenario, [alice, bob], "Pay 250.\nIt is due in 30 days.\nInterest is 5%.\nEnd\n");
-  await expectNoConflict(scenario);
+  await expectMarks(scenario, [alice, bob], []);
 });
 
 test("a deleted word is marked if another user's undo brings it back in an amended clause", async ({ scenario }) => {
@@ -142,21 +188,19 @@ test("a deleted word is marked if another user's undo brings it back in an amend
 
   aliceLink.restore();
 
-  await expectMark([alice, bob], /not/);
+  await expectMarks(scenario, [alice, bob], [/not/]);
 });
 
 test("the rest of a sentence is marked if its clause was deleted between two keys", async ({ scenario }) => {
   const { alice, bob } = await openWindows(scenario, "Fees\nIt is not liable.\nThe Buyer pays.\n");
-  const resumeClock = await stopClock(alice);
   await typeAfter(alice, "liable", " for lo");
   await expectText(scenario, [alice, bob], "Fees\nIt is not liable for lo.\nThe Buyer pays.\n");
   await typeOver(bob, "It is not liable for lo.\n", "");
   await alice.waitForText("Fees\nThe Buyer pays.\n");
 
   await alice.type("ss of profit");
-  await resumeClock();
 
-  await expectMark([alice, bob], /ss/);
+  await expectMarks(scenario, [alice, bob], [/^ss/, /^profit/]);
 });
 
 test("both wordings are offered if an author's last key was a Backspace after the value", async ({ scenario }) => {
@@ -165,8 +209,7 @@ test("both wordings are offered if an author's last key was a Backspace after th
   await expectText(scenario, [alice], "Term: 24 monthsx\nEnd\n");
   await alice.press("Backspace");
   await expectText(scenario, [alice, bob], "Term: 24 months\nEnd\n");
-  // The owner takes a caret for that of an unfinished word for 4 s.
-  await Promise.all([goOffline(alice, aliceLink), sleep(4500)]);
+  await goOffline(alice, aliceLink);
   await typeOver(alice, "24 months", "36 months");
   await typeOver(bob, "24", "18");
   await expectText(scenario, [bob], "Term: 18 months\nEnd\n");
@@ -206,7 +249,7 @@ test("two sentences that are typed at one index over slow links are no conflict"
   for (const editor of [alice, bob]) await editor.waitForStatus("Saved");
   const expected = [sentences, sentences.toReversed()].map((order) => `Pay the Buyer.${order.join("")}\nEnd\n`);
   expect(expected).toContain(await scenario.readText());
-  await expectNoConflict(scenario);
+  await expectMarks(scenario, [alice, bob], []);
 });
 
 test("a redo ends the mark of its undo", async ({ scenario }) => {
@@ -217,7 +260,7 @@ test("a redo ends the mark of its undo", async ({ scenario }) => {
   await typeAfter(bob, "Buyer ", "never ");
   await expectText(scenario, [alice, bob], "Terms: the Buyer never pays all costs\nEnd\n");
   await alice.press("Mod+z");
-  await expectMark([alice, bob], /never/);
+  await expectMarks(scenario, [alice, bob], [/never/]);
 
   await alice.press("Mod+y");
 

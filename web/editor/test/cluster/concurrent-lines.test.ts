@@ -1,9 +1,7 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "@lattice-docs/client";
 import type { EditorWindow } from "../support/editor-window.js";
 import { ROUND_TRIP_MILLIS } from "../support/busy-document.js";
-import { stopClock } from "../support/clock.js";
-import { expectConflict, openWindows } from "../support/conflict-windows.js";
+import { expectConflict, expectMarks, expectText, openWindows } from "../support/conflict-windows.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { CLAUSE, createLines, HEADING, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
@@ -29,6 +27,15 @@ const CASES: { name: string; base: Delta; actions: Action[]; expected: Delta[] }
       { selection: [4], keys: ["Enter"], text: "Term" },
     ],
     expected: [createLines(["Fees and costs", CLAUSE], ["Term", CLAUSE], ["End"])],
+  },
+  {
+    name: "words appended to the last clause stay in it when another clause is added",
+    base: createLines(["Fees", CLAUSE]),
+    actions: [
+      { selection: [4], text: " and costs" },
+      { selection: [4], keys: ["Enter"], text: "Term" },
+    ],
+    expected: [createLines(["Fees and costs", CLAUSE], ["Term", CLAUSE])],
   },
   {
     name: "words put before a clause stay in it when another clause is added above",
@@ -140,33 +147,22 @@ test.for(["displayed", "undisplayed"])(
   },
 );
 
-test.for([
-  { age: "timely", aliceWordings: [], bobWordings: [] },
-  {
-    age: "late",
-    aliceWordings: ["You wrote:  and costs", "bob wrote: \nTerm"],
-    bobWordings: ["You wrote: \nTerm", "alice wrote:  and costs"],
-  },
-])(
-  "$age words appended to the last line are marked if they land in a concurrently added line",
-  async ({ age, aliceWordings, bobWordings }, { scenario }) => {
-    const { alice, bob, aliceLink } = await openWindows(scenario, "Fees\n");
-    const resumeClock = age === "timely" ? await stopClock(alice) : undefined;
-    aliceLink.holdMessages();
-    await runAction(alice, { selection: [4], text: " and costs" });
-    await runAction(bob, { selection: [4], keys: ["Enter"], text: "Term" });
-    await scenario.expectConvergence(bob, "Fees\nTerm\n");
-    // An edit that is pending for over 2 s is late.
-    if (age === "late") await sleep(2100);
+test("words appended to the last line are marked if its typist's Enter takes them to a new line", async ({
+  scenario,
+}) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "\n");
+  await alice.type("Fees");
+  await expectText(scenario, [alice, bob], "Fees\n");
+  aliceLink.holdMessages();
+  await alice.type("\nTerm");
+  await runAction(bob, { selection: [4], text: " and costs" });
+  await expectText(scenario, [bob], "Fees and costs\n");
 
-    aliceLink.restore();
+  aliceLink.restore();
 
-    for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "Fees\nTerm and costs\n");
-    await resumeClock?.();
-    await expectConflict(alice, ["\nTerm and costs", ...aliceWordings]);
-    await expectConflict(bob, ["\nTerm and costs", ...bobWordings]);
-  },
-);
+  await expectText(scenario, [alice, bob], "Fees\nTerm and costs\n");
+  await expectMarks(scenario, [alice, bob], [/Term and/]);
+});
 
 test("an HTTP edit's line format is marked if a concurrent split takes it to another line", async ({ scenario }) => {
   const { editor } = await scenario.start("Fees\n");
@@ -183,10 +179,7 @@ test("an HTTP edit's line format is marked if a concurrent split takes it to ano
 
 test("undoing Enter returns the caret to where it was pressed", async ({ scenario }) => {
   const { editor } = await scenario.start("one\ntwo\nthree\n");
-  // A pause of 2 s between two keys would start another undo step.
-  const resumeClock = await stopClock(editor);
   await runAction(editor, { selection: [3], keys: ["Enter", "n", "e", "w", "Mod+z"], text: "1" });
-  await resumeClock();
   await runAction(editor, { selection: [5], keys: ["Enter", "Mod+z"], text: "2" });
   await scenario.expectConvergence(editor, "one1\n2two\nthree\n");
 });

@@ -49,20 +49,33 @@ test("Keep all ends the conflicts that its dialog lists, and no later one", asyn
   await scenario.expectConvergence(editor, TEXT);
 });
 
-test("the panel names users who have left", async ({ scenario }) => {
-  await scenario.createDocument("Pay 250 now.\n");
-  for (const [user, name, text] of [
-    ["u-17", "Buyer's <counsel>", "500"],
-    ["u-18", "Seller", "300"],
-  ] as const) {
-    const token = await scenario.cluster.createToken(user, { name });
+test("a user without the history permission sees who conflicted and froze by name, and no other author", async ({
+  scenario,
+}) => {
+  await scenario.createDocument("Pay 250 now.\nEnd\n");
+  const submitEdit = async (user: string, name: string, delta: Delta) => {
+    const token = await scenario.cluster.createToken(user, { name, role: "admin" });
     const client = new LatticeClient({ urls: scenario.cluster.gatewayUrls, token });
     onTestFinished(() => client.close());
-    const body = { clientId: "a", clientSeq: 1, baseSeq: 1, delta: new Delta().retain(4).insert(text).delete(3) };
+    const body = { clientId: "a", clientSeq: 1, baseSeq: 1, delta };
     await client.requestJson(`/v1/documents/${scenario.documentId}/edits`, { method: "POST", body });
-  }
+    return client;
+  };
+  await submitEdit("u-17", "Buyer's <counsel>", new Delta().retain(4).insert("500").delete(3));
+  await submitEdit("u-18", "Seller", new Delta().retain(4).insert("300").delete(3));
+  const notary = await submitEdit("u-19", "Notary", new Delta().retain(16).insert("!"));
 
-  const editor = await scenario.openWindow({ user: "operator" });
+  const editor = await scenario.openWindow();
 
-  await expectConflict(editor, ["500300", "Buyer's <counsel> wrote: 500", "Seller wrote: 300"]);
+  await editor.page.getByText("Buyer's <counsel> and Seller changed this at the same time.").waitFor();
+  expect(await scenario.createClient("victor").requestJson(`/v1/documents/${scenario.documentId}/names`)).toEqual({
+    authors: [
+      { user: "u-17", name: "Buyer's <counsel>" },
+      { user: "u-18", name: "Seller" },
+    ],
+  });
+  await notary.getHistory(scenario.documentId).freezeDocument("latest", { ignoreConflicts: true });
+  await editor.waitForStatus("Frozen for signing");
+  await editor.clickButton("History");
+  await editor.page.getByText(/^by Notary, /).waitFor();
 });

@@ -2,9 +2,10 @@ import { expect } from "vitest";
 import {
   chooseWording,
   expectConflict,
+  expectMarks,
+  expectText,
   goOffline,
   openWindows,
-  readConflict,
   replaceText,
   ROUND_TRIP_MILLIS,
 } from "../support/conflict-windows.js";
@@ -79,7 +80,7 @@ test("two users who backspace over one number and type both see the conflict", a
       )
       .toEqual(passage);
   }
-  await alice.page.getByText("You and bob changed this at the same time.").waitFor();
+  await expectConflict(alice, [passage, "You wrote: 15", "bob wrote: 20"]);
   await replaceText(alice, 4, 8, "15");
   await scenario.expectConvergence(bob, "Pay 15 now.\n");
   await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
@@ -104,10 +105,7 @@ test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once
   aliceLink.restore();
 
   for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For 24 months only.!\n");
-  // A panel is also empty before a mark arrives. A freeze waits for late marks, and is refused while one is open.
-  const history = scenario.createClient("operator").getHistory(scenario.documentId);
-  await expect.poll(() => history.freezeDocument("latest"), POLL_OPTIONS).toBeDefined();
-  await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
+  await expectMarks(scenario, [alice, bob], []);
 });
 
 test("text typed offline in a deleted clause can bring the clause back", async ({ scenario }) => {
@@ -142,7 +140,7 @@ test("an undo after a restore does not double the restored sentence", async ({ s
   await editor.press("Mod+z", "Mod+Home", "!");
 
   await scenario.expectConvergence(editor, `!${original}`);
-  expect(await readConflict(editor)).toEqual([]);
+  await expectMarks(scenario, [editor], []);
 });
 
 test("a restore under a typist shows the typist and the restorer both wordings", async ({ scenario }) => {
@@ -159,8 +157,12 @@ test("a restore under a typist shows the typist and the restorer both wordings",
 
   await expectConflict(editor, [expect.any(String), "You wrote: No fee is due.", "operator wrote: The buyer pays."]);
   const restorer = await operator.openDocument(scenario.documentId);
-  const readWordings = () => restorer.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));
-  await expect.poll(readWordings, POLL_OPTIONS).toEqual(["The buyer pays.", "No fee is due."]);
+  const readWordings = () =>
+    restorer
+      .getConflicts()
+      .flatMap(({ wordings }) => wordings.map(({ text }) => text))
+      .sort();
+  await expect.poll(readWordings, POLL_OPTIONS).toEqual(["No fee is due.", "The buyer pays."]);
   await chooseWording(editor, "operator wrote");
   await scenario.expectConvergence(editor, "Fees\nThe buyer pays.\nTerm\n");
 });
@@ -180,22 +182,32 @@ test("typing at one index, with typos, is no conflict", async ({ scenario }) => 
     .poll(() => scenario.readText(), POLL_OPTIONS)
     .toMatch(/^The buyer pays( unless waived| SAVE FOR FRAUD){2}\.\n$/);
   for (const editor of [alice, bob]) await editor.waitForText(await scenario.readText());
-  expect([await readConflict(alice), await readConflict(bob)]).toEqual([[], []]);
+  await expectMarks(scenario, [alice, bob], []);
 });
 
-test("a user sees who has changed the selected word, and the text does not move", async ({ scenario }) => {
-  const { alice, bob } = await openWindows(scenario, "Pay 250 now.\n");
-  await alice.select(4, 7);
+test("a user sees who has changed the same word, and the text does not move", async ({ scenario }) => {
+  const { alice, bob, bobLink } = await openWindows(scenario, "Pay 250 now.\n");
   const boundsBefore = await alice.lines.first().boundingBox();
+  // The highlight lasts a few seconds, so the page itself watches for it.
+  const highlight = await alice.textbox.evaluateHandle((root) => ({
+    promise: new Promise((resolve) => {
+      new MutationObserver(() => {
+        const label = root.querySelector(".lattice-overlap")?.getAttribute("data-label");
+        if (label) resolve(label);
+      }).observe(root, { subtree: true, childList: true, attributes: true });
+    }),
+  }));
+  bobLink.holdMessages();
+  await replaceText(alice, 4, 7, "5");
+  await replaceText(bob, 4, 7, "3");
+  await alice.waitForStatus("Saved");
 
-  await replaceText(bob, 4, 7, "300");
+  bobLink.restore();
 
-  const highlights = alice.page.locator(".lattice-overlap");
-  await expect.poll(async () => (await highlights.allTextContents()).join(""), POLL_OPTIONS).toBe("300");
-  expect(await highlights.first().getAttribute("data-label")).toBe("bob also changed this");
+  expect(await highlight.evaluate(({ promise }) => promise)).toBe("bob also changed this");
   expect(await alice.lines.first().boundingBox()).toEqual(boundsBefore);
-  await expect.poll(() => highlights.count(), POLL_OPTIONS).toBe(0);
-  expect(await readConflict(alice)).toEqual([]);
+  await expect.poll(() => alice.page.locator(".lattice-overlap").count(), POLL_OPTIONS).toBe(0);
+  await expectMarks(scenario, [alice, bob], ["53"]);
 });
 
 test("a double click resolves one conflict, and an undo shows it again", async ({ scenario }) => {
@@ -237,6 +249,22 @@ test("a choice that is made offline ends the conflict, even if its tab closes fi
   await alice.page.goto(url);
   await scenario.expectConvergence(alice, "Pay 500 now.\n");
   await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
+});
+
+test("Keep as it reads survives a reload while offline", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openOfflineConflict(scenario);
+  await goOffline(alice, aliceLink);
+
+  await alice.clickButton("Keep as it reads");
+
+  await expectConflict(alice, []);
+  const url = alice.page.url();
+  await alice.page.goto("about:blank");
+  aliceLink.restore();
+  await alice.page.goto(url);
+  await expectConflict(bob, []);
+  await expectText(scenario, [alice, bob], "Pay 300500 now.\n");
+  await expectMarks(scenario, [alice, bob], []);
 });
 
 test("a third editor sees the mark without the wordings, and can keep the text", async ({ scenario }) => {

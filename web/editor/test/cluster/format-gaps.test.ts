@@ -1,6 +1,5 @@
 import { Delta } from "@lattice-docs/client";
-import { expect } from "vitest";
-import { POLL_OPTIONS } from "../support/editor-window.js";
+import { expectMarks } from "../support/conflict-windows.js";
 import { test } from "../support/scenario.js";
 
 const STRIKE = new Delta().retain(9, { strike: true });
@@ -15,5 +14,5 @@ test.for([
 
   await Promise.all(copies.map((copy, index) => copy.submit(edits[index]!)));
 
-  await expect.poll(() => editor.page.locator(".lattice-conflict").allTextContents(), POLL_OPTIONS).toEqual(["not "]);
+  await expectMarks(scenario, [editor], [/not/]);
 });

@@ -23,13 +23,6 @@ test.for(["Heading", ""])(
   async (heading, { scenario }) => {
     const { editor: alice } = await scenario.start("Intro\nThe Seller\nEnd\n");
     const bob = await scenario.openWindow({ user: "bob" });
-    // With the pages' clocks stopped, the second Enter follows the first at once on a machine of any speed.
-    for (const { page } of [alice, bob]) {
-      await page.evaluate(() => {
-        const nowMillis = Date.now();
-        Date.now = () => nowMillis;
-      });
-    }
     await alice.select("Intro\n".length);
     await alice.type(heading);
     await alice.press("Enter");
@@ -52,11 +45,6 @@ test.for([
 ])("two users who press Enter at index $index get a line each", async ({ index, expected }, { scenario }) => {
   const { editor, remote } = await scenario.start("Second.\n");
   await editor.select(index);
-  // With the page's clock stopped, the two keys are simultaneous on a machine of any speed.
-  await editor.page.evaluate(() => {
-    const nowMillis = Date.now();
-    Date.now = () => nowMillis;
-  });
   await editor.press("Enter");
   await expect.poll(() => remote.getLength(), POLL_OPTIONS).toBe(9);
   await remote.submit(new Delta().retain(index + 1).insert("\n"));

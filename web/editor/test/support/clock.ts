@@ -1,10 +1,9 @@
 import type { EditorWindow } from "./editor-window.js";
 
-/** Stops the clock by which the SDK ages edits, so that no edit is late on a machine of any speed. */
-export async function stopClock({ page }: EditorWindow): Promise<() => Promise<void>> {
-  await page.evaluate(() => {
-    const nowMillis = performance.now();
-    performance.now = () => nowMillis;
-  });
-  return () => page.evaluate(() => void Reflect.deleteProperty(performance, "now"));
+/**
+ * Every window's editing clock is stopped, so its keys are one undo step and its user has seen no remote edit, on a
+ * machine of any speed. This lets 5 s pass: each user has then seen what is displayed, and starts a new step.
+ */
+export async function advanceClocks(...editors: EditorWindow[]): Promise<void> {
+  for (const { page } of editors) await page.evaluate(() => void (globalThis.latticeEditingTimeMillis! += 5000));
 }

@@ -30,6 +30,8 @@ export class EditorWindow {
       this.connectedHosts.push(new URL(socketUrl).host),
     );
     await this.page.addInitScript(() => {
+      // Stops the editing clock; see `advanceClocks`.
+      globalThis.latticeEditingTimeMillis = 0;
       window.WebSocket = new Proxy(WebSocket, {
         construct(Socket, parameters: [string, string]) {
           void (window as unknown as { reportSocket(url: string): Promise<void> }).reportSocket(parameters[0]);
@@ -71,7 +73,7 @@ export class EditorWindow {
   /** Selects by Delta indexes. */
   async select(anchor: number, head = anchor): Promise<void> {
     await this.textbox.evaluate(
-      (root, indexes) => {
+      async (root, indexes) => {
         const findPoint = (index: number): [Node, number] => {
           let offset = index;
           for (const line of root.children) {
@@ -89,6 +91,8 @@ export class EditorWindow {
           throw new RangeError(`index=${index} is past the end of the document`);
         };
         root.focus();
+        // For 200 ms after it gets the focus, ProseMirror takes a caret at index 0 for the browser's and reverts it.
+        if (indexes.anchor === 0 && indexes.head === 0) await new Promise((resolve) => setTimeout(resolve, 210));
         getSelection()!.setBaseAndExtent(...findPoint(indexes.anchor), ...findPoint(indexes.head));
         document.dispatchEvent(new Event("selectionchange"));
       },
