@@ -98,8 +98,8 @@ class ConflictScenarioTest {
         var fixture = ConflictFixture.createWithConflict(channel);
         fixture.replaceText("carol", 3, " 300500", "");
         assertThat(fixture.listConflicts("")).isEmpty();
+        fixture.node.runForMillis(15_000);
         if (hasFailover) {
-            fixture.node.runForMillis(15_000);
             fixture.failOver();
         }
         fixture.replaceText("dave", 4, "Pay[]", " 300500");

@@ -61,6 +61,20 @@ class RepeatedChoiceTest {
     }
 
     @Test
+    void resumesARepairWhenTheDocumentIsRead() {
+        var fixture = ConflictFixture.createWithConflict(Channel.REQUEST);
+        long conflictId = fixture.getOnlyConflict().id();
+        fixture.call(fixture.createRequest("carol", 3, CHOICE, conflictId));
+        fixture.call(fixture.createRequest("dave", 3, CHOICE, conflictId));
+        fixture.log.failOver(0);
+
+        assertThat(fixture.readText(5)).isEqualTo("Pay 300300 now");
+        fixture.node.runForMillis(100);
+
+        assertThat(fixture.readText(0)).isEqualTo("Pay 300 now");
+    }
+
+    @Test
     void savesAWordingOfADismissedConflictOnce() {
         var fixture = ConflictFixture.createWithConflict(Channel.REQUEST);
         long conflictId = fixture.getOnlyConflict().id();

@@ -72,6 +72,9 @@ final class ClusterRun {
         workload.checkConvergence();
         for (DocumentHistory history : cluster.getCommitCheck().listHistories()) {
             history.checkIntents();
+            if (history.hasPendingCheck()) {
+                workload.readDocument(history);
+            }
             waitUntil(
                     "the conflict checks of " + history.getDocumentId(),
                     CONVERGENCE_TIME,

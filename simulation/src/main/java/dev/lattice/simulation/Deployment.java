@@ -13,10 +13,13 @@ import java.util.random.RandomGenerator;
 public record Deployment(int cellCount, boolean usesCells, int featureLevel) {
     static final Deployment DEFAULT = new Deployment(1, false, FeatureLevel.HIGHEST);
 
-    /** Returns a deployment in which {@code fault} has an effect. Otherwise one in 3 has two cells, and one in 6 level 1. */
+    /** Returns a deployment in which {@code fault} has an effect. Otherwise one in 3 has two cells, one in 6 level 1, and one the previous level. */
     static Deployment pickDeployment(RandomGenerator random, Fault fault) {
-        int featureLevel =
-                fault == Fault.LEVEL_RAISE || random.nextInt(6) == 0 ? FeatureLevel.INITIAL : FeatureLevel.HIGHEST;
+        int featureLevel = switch (fault == Fault.LEVEL_RAISE ? 0 : random.nextInt(6)) {
+            case 0 -> FeatureLevel.INITIAL;
+            case 1 -> FeatureLevel.HIGHEST - 1;
+            default -> FeatureLevel.HIGHEST;
+        };
         return switch (fault) {
             case CELL_CONVERSION -> new Deployment(2, false, featureLevel);
             case CELL_ADDITION -> new Deployment(random.nextInt(1, 3), true, featureLevel);

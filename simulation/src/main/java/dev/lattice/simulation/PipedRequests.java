@@ -53,7 +53,8 @@ final class PipedRequests {
     private static JsonNode describeResponse(DocumentResponse response) {
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         if (response instanceof DocumentResponse.Failure failure) {
-            body.put("code", failure.code().getWireName()).put("isRetryable", failure.code().isRetryable());
+            body.put("code", failure.code().getWireName())
+                    .put("isRetryable", failure.code().isRetryable());
         } else if (response instanceof DocumentResponse.Committed committed) {
             body.put("seq", committed.seq());
         } else if (response instanceof DocumentResponse.Edit edit) {

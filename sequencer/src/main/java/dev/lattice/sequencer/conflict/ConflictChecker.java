@@ -42,6 +42,7 @@ public final class ConflictChecker {
      * @param changedIds the conflicts that have opened, changed or ended
      * @param repair an edit that deletes second copies, which {@code conflicts} still marks
      * @param isStored whether the log lacks nothing once it has {@code records}
+     * @param hasUnstorableDisputes whether a new checker may lack disputes of deleted text, as below feature level 5
      */
     record Result(
             long seq,
@@ -50,6 +51,7 @@ public final class ConflictChecker {
             List<LogRecord> records,
             ConflictDetector.@Nullable Repair repair,
             boolean isStored,
+            boolean hasUnstorableDisputes,
             long heapBytes) {}
 
     private final String documentId;
@@ -175,7 +177,14 @@ public final class ConflictChecker {
                 storesState || !(storage.isOutdated(detector) || round.state().hasPendingCheck());
         List<LogRecord> records = storesState ? createRecords(reader.getConflicts(), round) : List.of();
         return new Result(
-                detector.getSeq(), conflicts, changedIds, records, repair, isStored, detector.estimateHeapBytes());
+                detector.getSeq(),
+                conflicts,
+                changedIds,
+                records,
+                repair,
+                isStored,
+                !storage.hasCheckpoint() && detector.hasDisputes(),
+                detector.estimateHeapBytes());
     }
 
     private List<LogRecord> createRecords(ConflictReader stored, Round round) {

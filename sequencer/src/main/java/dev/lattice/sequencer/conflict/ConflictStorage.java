@@ -90,6 +90,10 @@ final class ConflictStorage {
         hasAddition = true;
     }
 
+    boolean hasCheckpoint() {
+        return hasCheckpoint;
+    }
+
     void recordChange(long conflictId) {
         changedIds.add(conflictId);
     }

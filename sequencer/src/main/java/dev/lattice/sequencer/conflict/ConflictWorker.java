@@ -35,6 +35,9 @@ final class ConflictWorker implements DocumentLog.Listener {
     private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Outlasts the time between a cut and its paste. */
+    private static final long UNSTORABLE_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     private static final int MAX_QUERY_COUNT = 10_000;
 
     private final ConflictWorkers workers;
@@ -64,10 +67,11 @@ final class ConflictWorker implements DocumentLog.Listener {
         this.document = document;
         loop = workers.loop;
         announcer = new MarkAnnouncer(document, workers.metrics);
-        lastStoreNanos = loop.getNanoTime();
-        lastRoundNanos = lastStoreNanos - ROUND_INTERVAL_NANOS;
-        lastCommitNanos = lastStoreNanos;
-        retryNanos = lastStoreNanos;
+        long nowNanos = loop.getNanoTime();
+        lastStoreNanos = nowNanos - STORE_INTERVAL_NANOS;
+        lastRoundNanos = nowNanos - ROUND_INTERVAL_NANOS;
+        lastCommitNanos = nowNanos;
+        retryNanos = nowNanos;
         document.addListener(this);
     }
 
@@ -106,8 +110,7 @@ final class ConflictWorker implements DocumentLog.Listener {
             return;
         }
         if (delayNanos == Long.MAX_VALUE) {
-            long timeoutNanos = workers.isOverBudget() ? 2 * ROUND_INTERVAL_NANOS : IDLE_TIMEOUT_NANOS;
-            delayNanos = Math.max(lastCommitNanos, lastRoundNanos) + timeoutNanos - nowNanos;
+            delayNanos = Math.max(lastCommitNanos, lastRoundNanos) + getIdleTimeoutNanos() - nowNanos;
         }
         if (delayNanos <= 0) {
             stop();
@@ -119,6 +122,15 @@ final class ConflictWorker implements DocumentLog.Listener {
                 scheduleRound();
             });
         }
+    }
+
+    private long getIdleTimeoutNanos() {
+        if (workers.isOverBudget()) {
+            return 2 * ROUND_INTERVAL_NANOS;
+        }
+        return lastResult != null && lastResult.hasUnstorableDisputes()
+                ? UNSTORABLE_IDLE_TIMEOUT_NANOS
+                : IDLE_TIMEOUT_NANOS;
     }
 
     /** Returns {@code Long.MAX_VALUE} if no round is needed. */
@@ -191,6 +203,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         return result != null
                 && result.isStored()
                 && result.conflicts().isEmpty()
+                && !result.hasUnstorableDisputes()
                 && round.seq() - result.seq() > ConflictStorage.MAX_UNSTORED_ENTRY_COUNT;
     }
 

@@ -62,6 +62,13 @@ public final class ConflictWorkers {
         }
     }
 
+    /** Starts the checks that an edit or an earlier owner has left, although {@code document} may have no subscriber. */
+    public void resumeChecks(DocumentLog document) {
+        if (document.hasPendingCheck()) {
+            watchDocument(document);
+        }
+    }
+
     void addHeapBytes(long byteCount) {
         heapBytes += byteCount;
     }

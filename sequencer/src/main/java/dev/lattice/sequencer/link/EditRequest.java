@@ -77,9 +77,7 @@ final class EditRequest implements Submission.Listener {
         document.awaitCommit(
                 () -> {
                     respond.accept(new DocumentResponse.Committed(seq));
-                    if (document.hasPendingCheck()) {
-                        context.conflictWorkers().watchDocument(document);
-                    }
+                    context.conflictWorkers().resumeChecks(document);
                 },
                 respond::accept);
     }

@@ -200,7 +200,10 @@ public final class RequestSession implements LinkListener {
         context.shards()
                 .openExistingDocument(
                         documentId,
-                        document -> read.accept(new ReadRequest(context, document, respond)),
+                        document -> {
+                            read.accept(new ReadRequest(context, document, respond));
+                            context.conflictWorkers().resumeChecks(document);
+                        },
                         respond::accept);
     }
 

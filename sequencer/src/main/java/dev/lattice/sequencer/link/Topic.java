@@ -91,9 +91,7 @@ final class Topic implements DocumentLog.Listener {
         subscription.session.sendMessage(new OwnerMessage.Subscribed(
                 subscription.id, document.getEpoch(), document.getGeneration(), document.getCommittedSeq()));
         advanceSubscription(subscription);
-        if (document.hasPendingCheck()) {
-            conflictWorkers.watchDocument(document);
-        }
+        conflictWorkers.resumeChecks(document);
     }
 
     void removeSubscription(Subscription subscription) {

@@ -31,10 +31,15 @@ final class RequestSender {
     /** Calls {@code callback} with the first definite answer. Later answers are checked too. */
     void sendRequest(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
         if (!closed) {
-            var call = new Call(history, request, callback);
-            calls.add(call);
-            call.transmit();
+            startCall(history, request, callback);
         }
+    }
+
+    /** Like {@link #sendRequest}, also after {@link #close}. */
+    void startCall(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
+        var call = new Call(history, request, callback);
+        calls.add(call);
+        call.transmit();
     }
 
     /** Ignores further requests. Those that have begun are still repeated until they are answered. */

@@ -1,6 +1,7 @@
 package dev.lattice.simulation.workload;
 
 import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.ScheduleSettings;
 import dev.lattice.simulation.check.DocumentHistory;
@@ -86,6 +87,11 @@ public final class Workload {
 
     public void stopRequests() {
         requestSender.close();
+    }
+
+    /** A new owner resumes the conflict checks of a document when that is first used. */
+    public void readDocument(DocumentHistory history) {
+        requestSender.startCall(history, new DocumentRequest.ReadContent(0), response -> {});
     }
 
     public void stopTyping() {
