@@ -5,6 +5,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -38,7 +39,9 @@ final class Wordings {
         IdList ids = window.getHead().slice(passage.start(), passage.end());
         List<Wording> wordings = new ArrayList<>();
         boolean offersChange = false;
-        for (Party party : passage.parties()) {
+        for (Party party : passage.parties().stream()
+                .sorted(Comparator.comparingLong(Party::editSeq))
+                .toList()) {
             IdList wording = findWording(party, passage, ids);
             if (wording != null) {
                 offersChange |= !wording.equals(ids);

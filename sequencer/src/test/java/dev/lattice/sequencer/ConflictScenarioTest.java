@@ -122,6 +122,20 @@ class ConflictScenarioTest {
         assertThat(fixture.readMarkedText()).matches(".*<.*not.*>.*");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"DECLARED_STREAM", "REQUEST"})
+    void keepsTheWordingsOfAMovedClauseInLogOrder(Channel channel) {
+        var fixture = new ConflictFixture(channel, "Price\nPay 250 now\nTerm\nEnd");
+        fixture.replaceText("alice", 1, "250", "300");
+        fixture.replaceText("bob", 1, "250", "500");
+        assertThat(fixture.listWordings("")).containsExactly("300", "500");
+
+        Address cut = fixture.replaceText("carol", 3, "Pay 300500 now\n", "");
+        fixture.pasteText("carol", 4, "Term\n[]", cut);
+
+        assertThat(fixture.listWordings("")).containsExactly("300", "500");
+    }
+
     @Test
     void marksARestoredVersionExactlyIfItHadTheConflict() {
         var fixture = ConflictFixture.createWithConflict(Channel.REQUEST);
