@@ -124,11 +124,11 @@ export interface Conflict {
   readonly text: string;
   /** The users whose changes met here. */
   readonly users: readonly string[];
-  /** Empty if the users watched each other's changes, or if this user may not read the wordings. */
+  /** Empty if none is known that would revert no other change, or if this user may not read them. */
   readonly wordings: readonly Wording[];
 }
 
-/** A passage that another user has changed while this user had selected it or was changing it. */
+/** A conflict in which a change of another user has just collided with one of this user. */
 export interface Overlap {
   readonly user: string;
   /** Indexes into the local copy, as it is during the event. */
@@ -137,7 +137,7 @@ export interface Overlap {
 }
 
 export interface DocumentEvents {
-  /** Draw this user's attention to the passage. If it reads as neither user wrote it, a conflict follows. */
+  /** Draw this user's attention to the passage. */
   overlap: Overlap;
   /** A conflict may have appeared, changed its wordings or been resolved. Call `getConflicts`. */
   conflicts: undefined;
@@ -248,7 +248,11 @@ export interface LatticeDocument {
    * @throws LatticeError if `submit` would refuse the edit
    */
   resolveConflict(id: string, wordingIndex?: number): Delta | null;
-  /** Ends several conflicts for everyone by one log entry, and changes no text. It ignores those that are no longer open. */
+  /**
+   * Ends several conflicts for everyone by one log entry, and changes no text. It ignores those that are no longer open.
+   *
+   * @throws LatticeError if `submit` would refuse an edit
+   */
   keepConflicts(ids: readonly string[]): void;
 
   /** Publishes this user's selection, which then follows edits. Others list this client after its first call or edit. */
