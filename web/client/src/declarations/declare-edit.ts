@@ -3,13 +3,14 @@ import { Edit } from "../delta/edit.js";
 import { listChangedRanges } from "../delta/hunks.js";
 import { encodeDeclaration, MAX_LIST_SIZE, type Declaration, type References } from "../protocol/declaration-codec.js";
 import { encodeEdit } from "../protocol/edit-codec.js";
-import { areBytesEqual } from "../util/bytes.js";
 import { findPartitionIndex } from "../util/binary-search.js";
-import { hasAdjacentExtent } from "./addresses.js";
+import { areBytesEqual } from "../util/bytes.js";
 
 /** With this, and lists of at most `MAX_LIST_SIZE`, a declaration without sources stays below its limit. */
 const MAX_OUTLINE_BYTES = 2 << 20;
 const MAX_DECLARATION_BYTES = 4 << 20;
+/** Changes this close form three adjacent characters that neither author has seen. */
+const TOUCH_DISTANCE = 1;
 /** Fewer sources cannot exceed the limit. */
 const SMALL_SOURCE_COUNT = 1000;
 
@@ -18,21 +19,22 @@ export function declareEdit(
   edit: Edit,
   screenSeq: number,
   seenSeq: number,
-  references: References = {},
-  isOpaque = false,
+  { references = {}, ...flags }: Pick<Declaration, "references" | "isOpaque" | "isUndo"> = {},
 ): Declaration {
   const declaration = {
     screenSeq,
     seenSeq: Math.min(seenSeq, screenSeq),
     outline: encodeOutline(edit),
-    isOpaque,
+    ...flags,
     references: hasReferences(references) ? truncateLists(references) : undefined,
   };
   const sourceCount = references.sources?.length ?? 0;
   const exceedsLimit =
     sourceCount > MAX_LIST_SIZE ||
     (sourceCount > SMALL_SOURCE_COUNT && encodeDeclaration(declaration).length > MAX_DECLARATION_BYTES);
-  return exceedsLimit ? declareEdit(edit, screenSeq, seenSeq, { ...references, sources: [] }, true) : declaration;
+  return exceedsLimit
+    ? declareEdit(edit, screenSeq, seenSeq, { ...flags, references: { ...references, sources: [] }, isOpaque: true })
+    : declaration;
 }
 
 export function hasReferences(references: References): boolean {
@@ -49,13 +51,17 @@ export function encodeSubmittedDeclaration(declaration: Declaration, edit: Edit)
   return encodeDeclaration(hasShape ? { ...declaration, outline: undefined } : declaration);
 }
 
-/** Returns whether `remote` changes or adjoins a range that `edit` changes. Both have one base. */
+/** Returns whether `remote` changes anything within one character of a range that `edit` changes. Both have one base. */
 export function touchesEdit(remote: Edit, edit: Edit): boolean {
-  if (remote.isEmpty || edit.isEmpty || !hasAdjacentExtent(remote, edit)) return false;
+  const [startIndex, endIndex] = [remote.index - TOUCH_DISTANCE, remote.index + remote.baseLength + TOUCH_DISTANCE];
+  if (remote.isEmpty || edit.isEmpty || endIndex < edit.index || edit.index + edit.baseLength < startIndex)
+    return false;
   const remoteRanges = listChangedRanges(remote);
-  return listChangedRanges(edit.findWindow(remote).edit).some(
-    ({ start, end }) =>
-      (remoteRanges[findPartitionIndex(remoteRanges, (range) => range.end < start)]?.start ?? Infinity) <= end,
+  return listChangedRanges(edit.findWindow(new Edit(startIndex, [], endIndex - startIndex, 0, 0)).edit).some(
+    ({ start, end }) => {
+      const nearest = remoteRanges[findPartitionIndex(remoteRanges, (range) => range.end + TOUCH_DISTANCE < start)];
+      return nearest !== undefined && nearest.start - TOUCH_DISTANCE <= end;
+    },
   );
 }
 

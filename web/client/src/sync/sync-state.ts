@@ -38,6 +38,7 @@ export interface EditIntent {
   readonly screen?: { readonly seq: number; readonly edit: Edit };
   /** False for an undo, a redo, a choice or a repair, which is never a continuation. */
   readonly isTyped: boolean;
+  readonly isUndo?: boolean;
   readonly startsEntry?: boolean;
   /** Makes the edit a continuation, although it follows no typing. */
   readonly insertsFirst?: boolean;
@@ -151,14 +152,18 @@ export class SyncState {
 
   /** Queues `edit`, or composes it into the last pending edit. */
   addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
-    const { seenSeq, screen, isTyped } = intent;
+    const { seenSeq, screen, isTyped, isUndo } = intent;
     const isContinuation = this.#isContinuation(edit, intent);
     const isOpaque = this.#isQueueLong;
     let pendingEdit = this.#findCompositionTarget(edit, intent);
     this.typingRun.recordEdit(edit, isTyped);
     if (pendingEdit === undefined) {
       const references = this.#selectReferences(intent);
-      const declaration = declareEdit(screen?.edit ?? edit, screen?.seq ?? this.seq, seenSeq, references, isOpaque);
+      const declaration = declareEdit(screen?.edit ?? edit, screen?.seq ?? this.seq, seenSeq, {
+        references,
+        isOpaque,
+        isUndo,
+      });
       pendingEdit = this.appendPendingEdit(edit, isContinuation, declaration);
       pendingEdit.isTyped = isTyped;
       pendingEdit.isSealed = screen !== undefined || declaration.references !== undefined;
@@ -167,13 +172,8 @@ export class SyncState {
       if (pendingEdit.edit.insertedLength === 0) pendingEdit.isContinuation = isContinuation;
       pendingEdit.edit = pendingEdit.edit.compose(edit);
       const lowestSeenSeq = Math.min(previous.seenSeq, seenSeq);
-      pendingEdit.declaration = declareEdit(
-        pendingEdit.edit,
-        this.seq,
-        lowestSeenSeq,
-        {},
-        isOpaque || previous.isOpaque,
-      );
+      const flags = { isOpaque: isOpaque || previous.isOpaque, isUndo: isUndo || previous.isUndo };
+      pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, lowestSeenSeq, flags);
       pendingEdit.isComposed = true;
       pendingEdit.isTyped &&= isTyped;
     }
@@ -214,7 +214,9 @@ export class SyncState {
     Object.assign(oldest, { edit: second, sendCount: 0 });
     // Their screens and addresses included the edit as one.
     for (const pendingEdit of this.pendingEdits) {
-      pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, pendingEdit.declaration!.seenSeq, {}, true);
+      pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, pendingEdit.declaration!.seenSeq, {
+        isOpaque: true,
+      });
     }
     this.pendingEdits.unshift(firstPart);
   }
@@ -270,7 +272,8 @@ export class SyncState {
       intent.insertsFirst && !last.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
     // The old seenSeq of an undo would make the other edit collide with changes that its user has long seen.
     const needsOwnSeenSeq = !(intent.isTyped && last.isTyped) && intent.seenSeq !== last.declaration!.seenSeq;
-    if (needsOwnFlag || (needsOwnSeenSeq && !this.#isQueueLong)) return undefined;
+    const needsOwnDeclaration = needsOwnSeenSeq || Boolean(intent.isUndo) !== Boolean(last.declaration!.isUndo);
+    if (needsOwnFlag || (needsOwnDeclaration && !this.#isQueueLong)) return undefined;
     return canCompose(last, edit, this.#isContinuation(edit, intent)) ? last : undefined;
   }
 }

@@ -103,7 +103,8 @@ it.for([false, true])("an offline edit has the outline of its screen, with isRec
 
 it.for([
   { change: "[|So ]Pay", editCount: 2 },
-  { change: "[Pay|Owe] ", editCount: 2 },
+  { change: "[Pa|Da]y", editCount: 2 },
+  { change: "[Pay|Owe] ", editCount: 3 },
   { change: "Pay[ |]", editCount: 3 },
   { change: "250[|0]", editCount: 3 },
 ])("an unsent replacement is composed further unless $change touches it", async ({ change, editCount }) => {
@@ -127,12 +128,16 @@ it("an undo declares its step's seenSeq, its sources and what another user has d
   alice.undo();
   alice.redo();
   const source = (address: Address, insertOffset = 0) => ({ insertOffset, isCopy: false, address });
-  const undo = { sources: [source(createAddress(1, 4, 3))], lostRemovals: [createAddress(2, 5, 2)] };
+  const undo = {
+    sources: [source(createAddress(1, 4, 3))],
+    lostRemovals: [createAddress(2, 5, 2)],
+    lostNeighbor: createAddress(2, 5, 1),
+  };
   await expectDeclarations(
     cluster,
     [
-      { screenSeq: 3, seenSeq: 1, references: undo },
-      { screenSeq: 3, seenSeq: 1, references: { sources: [source(createAddress(3, 7, 2))] } },
+      { screenSeq: 3, seenSeq: 1, isUndo: true, references: undo },
+      { screenSeq: 3, seenSeq: 1, isUndo: true, references: { sources: [source(createAddress(3, 7, 2))] } },
     ],
     2,
   );
@@ -147,7 +152,7 @@ it("an undo without effect is sent if another user has deleted the text that it 
   expect([alice.undo(), alice.getPendingEdits(), alice.status]).toEqual([new Delta(), [], "saving"]);
   await expectDeclarations(
     cluster,
-    [{ screenSeq: 3, seenSeq: 1, references: { lostFormats: [createAddress(2, 4, 3)] } }],
+    [{ screenSeq: 3, seenSeq: 1, isUndo: true, references: { lostFormats: [createAddress(2, 4, 3)] } }],
     2,
   );
 });

@@ -34,11 +34,11 @@ export const EDITS = {
   replaceSelection: (schedule, text) =>
     replaceRange(drawSelection(schedule.random, text), schedule.drawWords(1 + schedule.random.drawInteger(3))),
   joinLines: ({ random }, text) => replaceRange(drawMatch(random, text, /\n/g), ""),
-  pasteClause(schedule, text) {
+  pasteClause: (schedule, text) => {
     const { start } = drawMatch(schedule.random, text, /.*\n/g);
     return replaceRange({ start, end: start }, `${schedule.drawWords(3)}\n`);
   },
-  pasteRevision(schedule, text) {
+  pasteRevision: (schedule, text) => {
     const { start, end } = drawMatch(schedule.random, text, /.*\n/g);
     const delta = new Delta().retain(start);
     for (const token of text.slice(start, end).match(/\S+|\s/g) ?? []) {
@@ -48,7 +48,7 @@ export const EDITS = {
     }
     return delta.chop();
   },
-  formatSelection({ random }, text) {
+  formatSelection: ({ random }, text) => {
     const { start, end } = drawSelection(random, text);
     const [delta, strike] = [new Delta().retain(start), random.drawInteger(4) > 0 || null];
     for (const part of text.slice(start, end).split(/(\n)/))

@@ -114,7 +114,7 @@ export class RandomUser {
   async submitEdit(
     delta: Delta,
     options: SubmitOptions = { undo: "step" },
-    context: Partial<ActionContext> & { isBlind?: boolean } = {},
+    context: Partial<ActionContext> = {},
   ): Promise<void> {
     const content = this.document.getContents();
     const conflicts = this.document.getConflicts();
@@ -160,7 +160,9 @@ export class RandomUser {
     const inverse = { seenSeq, letters: listInsertedText(delta), oldFragments: listFragments(getDeltaText(content)) };
     this.#stacks[direction === "undo" ? "redo" : "undo"].push(inverse);
     this.caretIndex = 0;
+    // Whoever presses Undo expects earlier text, and writes none.
     await this.#recordAction(content, delta, {
+      isBlind: true,
       seenSeq,
       lostLetters,
       oldFragments,
@@ -230,7 +232,7 @@ export class RandomUser {
   async #recordAction(
     content: Delta,
     delta: Delta,
-    context: Partial<ActionContext> & { seenSeq: number; isBlind?: boolean },
+    context: Partial<ActionContext> & { seenSeq: number },
   ): Promise<void> {
     const { schedule, document } = this;
     const action = describeAction(content, delta, {
@@ -249,7 +251,7 @@ export class RandomUser {
     const record = this.#store.getStoredEdits().find(({ clientId }) => clientId === document.clientId);
     if (record === undefined || record.edits.length === 0) return;
     const clientSeq = record.firstClientSeq + record.edits.length - 1;
-    schedule.recordAction(document.clientId, clientSeq, context.isBlind ? { ...action, writtenKeys: [] } : action);
+    schedule.recordAction(document.clientId, clientSeq, action);
   }
 }
 

@@ -39,6 +39,8 @@ export interface ActionContext {
   isOld(letter: string): boolean;
   /** The fragments that the returning letters formed when they were deleted. */
   readonly oldFragments?: Fragments;
+  /** Whether the user cannot know what the edit gives, and so writes nothing. */
+  readonly isBlind?: boolean;
   /** What an undo should have deleted, but could not. */
   readonly lostLetters?: string;
   /** The range that the user accepts, after the edit. */
@@ -90,7 +92,7 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
       beforeFragments.has(key) || (oldFragments?.has(key) && letters.every((letter) => returned.has(letter)));
     const isSeen = letters.every((letter) => !before.text.includes(letter) || context.isSeen(letter));
     const isDismissed = context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end;
-    if ((!isOld && isSeen) || isDismissed) writtenKeys.push(key);
+    if ((!isOld && isSeen && !context.isBlind) || isDismissed) writtenKeys.push(key);
   }
   return {
     seenSeq,

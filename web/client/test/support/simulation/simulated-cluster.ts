@@ -107,12 +107,14 @@ export class SimulatedCluster {
     const markSettled = () => (progress.isSettled = true);
     promise.then(markSettled, markSettled);
     const deadlineMillis = this.nowMillis + timeoutMillis;
-    for (await runMicrotasks(); !progress.isSettled; await runMicrotasks()) {
+    await runMicrotasks();
+    while (!progress.isSettled) {
       while (!(await this.#runNextTimeout())) {
         if (this.#serverMillis > deadlineMillis + WAIT_TIMEOUT_MILLIS) break;
       }
       if (Math.max(this.nowMillis, this.#serverMillis - WAIT_TIMEOUT_MILLIS) > deadlineMillis)
         throw new Error(`The promise has not settled within timeoutMillis=${timeoutMillis}`);
+      await runMicrotasks();
     }
     return promise;
   }
@@ -220,7 +222,7 @@ export class SimulatedCluster {
   }
 
   async #sendRequest<Body>(command: object): Promise<Body> {
-    for (; ; await this.sleep(RETRY_DELAY_MILLIS)) {
+    for (;;) {
       const body = await new Promise<NonNullable<ClusterEvent["body"]>>((resolve) =>
         this.#sendCommand({
           ...command,
@@ -229,6 +231,7 @@ export class SimulatedCluster {
       );
       if (body.code === undefined) return body as Body;
       if (!body.isRetryable) throw new LatticeError(body.code, `The owner has refused ${JSON.stringify(command)}`);
+      await this.sleep(RETRY_DELAY_MILLIS);
     }
   }
 
