@@ -107,6 +107,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults, rolling restarts and 1,000 machines |
 | [thousand-machines](thousand-machines.md) | Two runs on 1,000 machines, their rehearsals, and what grows with the count of nodes |
 | [reference-cluster](reference-cluster.md) | 0.3.0 at the peak beside the floor, its faults and upgrade, and the closing call on real machines |
+| [where-the-time-goes](where-the-time-goes.md) | The whole peak in three sites with TLS: each phase beside its limit, and why the slowest machines were slowest |
 | [performance-0.2.0](performance-0.2.0.md) | The superseded measurements of 0.2.0 on 110 server cores |
 
 ## Verification
