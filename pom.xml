@@ -28,6 +28,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Surefire's default: one JVM per 8 cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -248,8 +250,7 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <!-- One JVM per 8 cores, and at least one. -->
-          <forkCount>0.125C</forkCount>
+          <runOrder>alphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
       </plugin>

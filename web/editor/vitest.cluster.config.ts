@@ -14,7 +14,7 @@ export default defineConfig({
           include: ["test/cluster/*.test.ts"],
           exclude: [FAILOVER_TESTS],
           // Each worker drives a browser, whose processes use several cores.
-          maxWorkers: "20%",
+          maxWorkers: "50%",
         },
       },
       // All files share one cluster, so those that kill its nodes run in turn, after the others.

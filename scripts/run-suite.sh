@@ -1,0 +1,69 @@
+#!/usr/bin/env bash
+# Runs the suite $1 on the cores that this process may use. scripts/test.sh calls it, after the build. Suites run
+# concurrently, so none may rebuild anything in the checkout.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+readonly suite=$1
+core_count=$(nproc)
+
+# The packages that have a suite of their own. Every other test runs in java-units or java-cli.
+declare -rA JAVA_PACKAGES=(
+  ["java-coordination"]=coordination ["java-simulation"]=simulation
+  ["java-backup"]=cli/backup ["java-node"]=cli/node ["java-admin"]=cli/admin ["java-bench"]=cli/bench
+)
+
+# Prints Surefire's pattern for the tests in each package, with the prefix $1.
+format_test_patterns() {
+  local package
+  for package in "${@:2}"; do
+    printf '%sdev/lattice/%s/**/*Test,' "$1" "$package"
+  done
+}
+
+# Runs the compiled tests that match $2 in one JVM per $1 cores. The empty compile phase lets Maven find the classes of
+# other modules.
+run_java_tests() {
+  mvn -B --no-transfer-progress -Dmaven.main.skip -Dmaven.resources.skip --fail-at-end \
+    "-DforkCount=$(((core_count + $1 - 1) / $1))" "-DtempDir=surefire-$suite" "-DargLine=-Djava.io.tmpdir='$TMPDIR'" \
+    "-Dtest=$2" compile surefire:test
+}
+
+# Runs the part $2 (INDEX/COUNT) of the editor's test files in the browser $1.
+run_browser_tests() {
+  TEST_BROWSER=$1 npm --prefix web run test:cluster --workspace editor -- "--shard=$2"
+}
+
+case $suite in
+  lint)
+    shell_scripts=(lattice .ci/run ./*/*.sh bench/*/*.sh)
+    shellcheck "${shell_scripts[@]}"
+    shfmt --diff --indent 2 --case-indent "${shell_scripts[@]}"
+    promtool test rules deploy/monitoring/alerts.test.yaml
+    npm --prefix web run typecheck --workspaces
+    npm --prefix web run lint:format
+    npm --prefix web run lint:code
+    ;;
+  web) npm --prefix web test --workspaces ;;
+  editor-[1-3]) run_browser_tests chromium "${suite#*-}/3" ;;
+  firefox-[1-4]) run_browser_tests firefox "${suite#*-}/4" ;;
+  sdk) npm --prefix web run test:cluster --workspace client ;;
+  conformance)
+    node --test conformance/dist/test/*.test.js
+    node conformance/dist/src/main.js
+    ;;
+  cells) node conformance/dist/src/main.js --cells ;;
+  nginx | haproxy) node conformance/dist/src/main.js --load-balancer "$suite" ;;
+  faults | closing-call) ./lattice bench "$suite-short" --ignore-timing --temporary-dir "$TMPDIR" ;;
+  release) scripts/test-release.sh ;;
+  java-lint)
+    # Error Prone sees only the files that are compiled, so it compiles a copy of the sources.
+    cp -R --parents pom.xml .mvn ./*/pom.xml ./*/src "$TMPDIR"
+    cd "$TMPDIR"
+    mvn -B --no-transfer-progress --fail-at-end -Plint -T 1C spotless:check test-compile
+    ;;
+  java-units) run_java_tests 1 "**/*Test,$(format_test_patterns ! cli "${JAVA_PACKAGES[@]}")" ;;
+  java-cli) run_java_tests 4 "$(format_test_patterns '' cli)$(format_test_patterns ! "${JAVA_PACKAGES[@]}")" ;;
+  java-simulation) run_java_tests 2 "$(format_test_patterns '' "${JAVA_PACKAGES[$suite]}")" ;;
+  *) run_java_tests 4 "$(format_test_patterns '' "${JAVA_PACKAGES[$suite]}")" ;;
+esac
