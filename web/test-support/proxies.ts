@@ -39,19 +39,23 @@ export class OfficeProxy {
   readonly #server = createServer();
   readonly #targetUrls: readonly string[];
   #requestCount = 0;
+  #isStopped = false;
 
   /** With several `targetUrls`, it is also a load balancer that ignores routes. */
   static async start(...targetUrls: string[]): Promise<OfficeProxy> {
     const proxy = new OfficeProxy(targetUrls);
     await once(proxy.#server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `http://127.0.0.1:${(proxy.#server.address() as AddressInfo).port}`;
-    onTestFinished(() => proxy.stop());
+    onTestFinished(() => {
+      proxy.stop();
+      proxy.#server.close();
+    });
     return proxy;
   }
 
   private constructor(targetUrls: readonly string[]) {
     this.#targetUrls = targetUrls;
-    this.#server.on("connection", (socket) => this.#sockets.add(socket));
+    this.#server.on("connection", (socket) => (this.#isStopped ? socket.resetAndDestroy() : this.#sockets.add(socket)));
     this.#server.on("request", (request, response) => {
       const sockets = this.#socketsByTarget.get(request.url!) ?? new Set();
       this.#socketsByTarget.set(request.url!, sockets.add(request.socket));
@@ -84,15 +88,15 @@ export class OfficeProxy {
     });
   }
 
-  /** Resets every connection and refuses new ones. */
+  /** Resets every connection, also new ones. It keeps its port, which another process could otherwise take. */
   stop(): void {
-    this.#server.close();
+    this.#isStopped = true;
     this.#sockets.forEach((socket) => socket.destroy());
     this.#agent.destroy();
   }
 
-  async restart(): Promise<void> {
-    await once(this.#server.listen(Number(new URL(this.url).port), "127.0.0.1"), "listening");
+  restart(): void {
+    this.#isStopped = false;
   }
 
   /** Returns how many connections have carried a request for `target`. */

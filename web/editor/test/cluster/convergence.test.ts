@@ -1,6 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
 import { expect, vi } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { test } from "../support/scenario.js";
@@ -22,7 +23,8 @@ test("two windows under random keys end with the markup of a freshly opened wind
   ]);
 
   await Promise.all(
-    editors.map(async (editor, seed) => {
+    editors.map(async (editor, index) => {
+      const seed = 2 * TEST_SEED + index;
       for (const key of fc.sample(fc.noBias(fc.constantFrom(...TYPED_TEXT, ...KEYS)), { seed, numRuns: 400 })) {
         await (TYPED_TEXT.includes(key) ? editor.type(key) : editor.press(key));
       }

@@ -94,6 +94,6 @@ test("saving resumes after an outage although the WebSocket's handshake hangs", 
   proxy.upgradePolicy = "ignore";
   await editor.page.keyboard.type("Agreed");
   await expect.poll(() => editor.connectedHosts.length, { timeout: 20_000 }).toBeGreaterThan(2);
-  await proxy.restart();
+  proxy.restart();
   await scenario.expectConvergence(editor, "Agreed\n");
 });

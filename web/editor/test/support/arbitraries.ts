@@ -1,8 +1,9 @@
 import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
+import { TEST_SEED } from "../../../test-support/seed.js";
 
 /** Fixed, so that a failure repeats. */
-export const PROPERTY_OPTIONS = { seed: 20270107, numRuns: 2000 };
+export const PROPERTY_OPTIONS = { seed: 20270107 + TEST_SEED, numRuns: 2000 };
 
 const inlineAttributes = fc.constantFrom(
   {},

@@ -1,4 +1,3 @@
-import { randomUUID } from "node:crypto";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -6,6 +5,7 @@ import { Delta, type DeltaLike, LatticeClient, type LatticeDocument } from "@lat
 import type { Browser, BrowserContext } from "playwright-core";
 import { test as baseTest, expect, inject } from "vitest";
 import { LocalCluster } from "../../../test-support/local-cluster.js";
+import { deriveDocumentId } from "../../../test-support/seed.js";
 import { formatEditorUrl, getBrowserName, launchBrowser } from "./browser.js";
 import { EditorWindow, POLL_OPTIONS } from "./editor-window.js";
 import type { FaultyNetwork } from "./faulty-network.js";
@@ -34,7 +34,6 @@ interface WindowOptions {
 
 /** One test's document on the shared cluster, with the browser windows and clients that edit it. */
 export class Scenario {
-  readonly documentId = `test-${randomUUID()}`;
   readonly cluster = new LocalCluster(inject("dataDirectory"));
   readonly #browser: Browser;
   readonly #skipTest: ((reason: string) => void) | undefined;
@@ -44,7 +43,11 @@ export class Scenario {
   readonly #pageErrors: Error[] = [];
   #remote: LatticeDocument | undefined;
 
-  constructor(browser: Browser, skipTest?: (reason: string) => void) {
+  constructor(
+    readonly documentId: string,
+    browser: Browser,
+    skipTest?: (reason: string) => void,
+  ) {
     this.#skipTest = skipTest;
     this.#browser = browser;
   }
@@ -161,8 +164,8 @@ export const test = baseTest.extend<{ downloadDirectory: string; browser: Browse
     },
     { scope: "file" },
   ],
-  scenario: async ({ browser, skip }, use) => {
-    const scenario = new Scenario(browser, skip);
+  scenario: async ({ browser, skip, task }, use) => {
+    const scenario = new Scenario(deriveDocumentId(task.id), browser, skip);
     await use(scenario);
     await scenario.close();
   },

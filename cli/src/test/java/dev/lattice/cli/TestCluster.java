@@ -17,6 +17,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,7 +36,7 @@ public final class TestCluster implements AutoCloseable {
     private final PortRange ports = PortRange.reserveRange();
     private final LocalCluster cluster;
     private final String token;
-    private final AtomicInteger repeatCount = new AtomicInteger();
+    private final AtomicInteger unknownOutcomeCount = new AtomicInteger();
 
     public TestCluster(Path dataDirectory) throws IOException, InterruptedException {
         this(dataDirectory, 3, LocalClusterSpec.DEFAULT_SHARD_COUNT);
@@ -60,7 +62,7 @@ public final class TestCluster implements AutoCloseable {
         return cluster;
     }
 
-    /** Sends a request to {@code /v1/documents/PATH}, and repeats it after a 503, as the API prescribes. */
+    /** Sends a request to {@code /v1/documents/PATH}, and repeats it after a 503 or a 429, as the API prescribes. */
     public Response sendRequest(String method, String path, String body) throws IOException, InterruptedException {
         HttpResponse<String> response = sendRequestAs(token, method, path, body);
         return new Response(response.statusCode(), JSON.readTree(response.body()));
@@ -69,28 +71,39 @@ public final class TestCluster implements AutoCloseable {
     /** Like {@link #sendRequest}, with another token and a response of any type. A {@code path} that starts with a slash is absolute. */
     public HttpResponse<String> sendRequestAs(String bearerToken, String method, String path, String body)
             throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            var response = sendRequestOnce(bearerToken, method, path, body);
+            OptionalLong retryAfterSeconds = response.headers().firstValueAsLong("Retry-After");
+            boolean isUnavailable = response.statusCode() == 503;
+            boolean isRateLimited = response.statusCode() == 429 && retryAfterSeconds.isPresent();
+            if (!(isUnavailable || isRateLimited) || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                return response;
+            }
+            if (isUnavailable) {
+                unknownOutcomeCount.incrementAndGet();
+            }
+            TimeUnit.SECONDS.sleep(retryAfterSeconds.orElse(1));
+        }
+    }
+
+    /** Like {@link #sendRequestAs}, without repetition, for tests of limits. */
+    public HttpResponse<String> sendRequestOnce(String bearerToken, String method, String path, String body)
+            throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(
                         cluster.getGatewayUrls().get(0).resolve(path.startsWith("/") ? path : "/v1/documents/" + path))
                 .header("Authorization", "Bearer " + bearerToken)
                 .header("Content-Type", "application/json")
                 .method(method, BodyPublishers.ofString(body))
                 .build();
-        long startNanos = System.nanoTime();
-        while (true) {
-            var response = client.send(request, BodyHandlers.ofString());
-            if (response.statusCode() != 503 || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-                return response;
-            }
-            repeatCount.incrementAndGet();
-            Thread.sleep(100);
-        }
+        return client.send(request, BodyHandlers.ofString());
     }
 
     /** Creates a document. Only a request that was repeated after a 503 may find that its first attempt has created it. */
     public void createDocument(String documentId, String body) throws IOException, InterruptedException {
-        int previousRepeatCount = repeatCount.get();
+        int previousCount = unknownOutcomeCount.get();
         Response response = sendRequest("PUT", documentId, body);
-        boolean isCreatedByEarlierAttempt = repeatCount.get() > previousRepeatCount
+        boolean isCreatedByEarlierAttempt = unknownOutcomeCount.get() > previousCount
                 && response.body().path("code").asText().equals("document_exists");
         if (!isCreatedByEarlierAttempt) {
             assertThat(response.status()).as("%s", response.body()).isEqualTo(201);

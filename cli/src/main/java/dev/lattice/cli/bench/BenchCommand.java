@@ -152,7 +152,10 @@ public final class BenchCommand implements Callable<Integer> {
         return new RunPlan(
                 workload,
                 runSeed,
-                RunPlan.buildRunId(System.currentTimeMillis()),
+                // On a temporary cluster, the seed also selects the document IDs, and so their shards.
+                targetOptions.selectsCluster()
+                        ? RunPlan.buildRunId(System.currentTimeMillis())
+                        : Long.toUnsignedString(runSeed, Character.MAX_RADIX),
                 Objects.requireNonNullElse(generatorCount, countProcesses(workload)));
     }
 

@@ -9,6 +9,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -109,16 +110,17 @@ class RevocationTest {
         }
         String body = "{\"user\":\"" + usersOfOneBucket.get(15) + "\"}";
 
-        assertThat(readErrorCode(documentAdmin, "POST", "lease/revocations", body))
+        assertThat(parseErrorCode(cluster.sendRequestOnce(documentAdmin, "POST", "lease/revocations", body)))
                 .isEqualTo("rate_limited");
         assertThat(cluster.sendRequest("POST", "lease/revocations", body).status())
                 .isEqualTo(200);
     }
 
     private static String readErrorCode(String token, String method, String path, String body) throws Exception {
-        return new ObjectMapper()
-                .readTree(cluster.sendRequestAs(token, method, path, body).body())
-                .path("code")
-                .asText();
+        return parseErrorCode(cluster.sendRequestAs(token, method, path, body));
+    }
+
+    private static String parseErrorCode(HttpResponse<String> response) throws Exception {
+        return new ObjectMapper().readTree(response.body()).path("code").asText();
     }
 }

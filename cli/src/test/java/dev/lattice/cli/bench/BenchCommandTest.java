@@ -166,6 +166,7 @@ class BenchCommandTest {
                 "bench",
                 directory.resolve("workload.json").toString(),
                 "--data-dir=" + directory.resolve("cluster"),
+                "--seed=1",
                 "--ignore-timing"));
         arguments.addAll(List.of(options));
         return LatticeCommand.createCommandLine().execute(arguments.toArray(String[]::new));

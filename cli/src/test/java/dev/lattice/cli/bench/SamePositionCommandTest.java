@@ -11,8 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SamePositionCommandTest {
     @Test
     void findsEveryRunContiguousAcrossFailover(@TempDir Path directory) {
-        CommandResult result =
-                runCommand("bench", "same-position", "--rooms=10", "--rounds=3", "--temporary-dir=" + directory);
+        CommandResult result = runCommand(
+                "bench", "same-position", "--rooms=10", "--rounds=3", "--seed=1", "--temporary-dir=" + directory);
 
         result.assertSuccess("PASSED");
         assertThat(result.output()).contains("took over").containsPattern("(?m)^(\\d\\d+) of \\1 runs are contiguous");

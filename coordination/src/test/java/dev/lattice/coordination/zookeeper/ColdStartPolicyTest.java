@@ -23,7 +23,7 @@ class ColdStartPolicyTest {
     private static final int EMPTY = -1;
 
     /** Each of {@code disks} is {@link #RUNNING}, {@link #EMPTY} or a position. Members decide in a random order. */
-    @Property
+    @Property(seed = "1")
     void startsBareMajorityThatIncludesHighestDisk(
             @ForAll @Size(5) List<@IntRange(min = RUNNING, max = 5) Integer> disks, @ForAll long seed) {
         var reports = new HashMap<MemberAddress, MemberReport>();
