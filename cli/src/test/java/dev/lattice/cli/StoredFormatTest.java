@@ -1,21 +1,15 @@
 package dev.lattice.cli;
 
+import static dev.lattice.cli.StoredFixtures.DATA_PATHS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lattice.cli.local.LocalCluster;
-import dev.lattice.coordination.zookeeper.ClusterAdmin;
-import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.protocol.FeatureLevel;
-import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.NodeRecord;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,8 +25,6 @@ class StoredFormatTest {
     private static final Path LOST_HEADS_FIXTURE = FIXTURE.resolveSibling("lost-heads.zip");
 
     private static final int SHARD_COUNT = 2;
-    private static final List<String> DATA_PATHS =
-            List.of("created", "backup", "coordinator-1", "sequencer-1", "sequencer-2", "sequencer-3");
     private static final String CLAUSE = "The Seller shall deliver §1 😀. ".repeat(600);
     private static final String CONTRACT_TEXT = "Pay " + CLAUSE + "100\n";
 
@@ -42,7 +34,7 @@ class StoredFormatTest {
     @Test
     void opensClusterOfFormatVersion1() throws Exception {
         extractFixture(DATA_PATHS);
-        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             assertFixtureContent(cluster);
             assertThat(cluster.readText("journaled")).isEqualTo("not yet applied\n");
             assertThat(cluster.sendRequest("GET", "contract/authors", "").status())
@@ -59,7 +51,7 @@ class StoredFormatTest {
     void raisesFeatureLevelOfStoredClusterOnlyOnRequest() throws Exception {
         extractFixture(DATA_PATHS);
 
-        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             assertThat(cluster.runAdmin("status").output())
                     .contains("Feature level: 1")
                     .containsPattern("gateway +gateway-1 +\\S+ +" + FeatureLevel.HIGHEST);
@@ -89,7 +81,7 @@ class StoredFormatTest {
                 DATA_PATHS.stream().filter(path -> !path.equals("backup")).toList());
         extractFixture(LOST_HEADS_FIXTURE, List.of("backup"));
 
-        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             cluster.runAdmin("restore", directory.resolve("backup").toString())
                     .assertFailure("The backup needs featureLevel=3, but the cluster has featureLevel=1");
         }
@@ -98,7 +90,7 @@ class StoredFormatTest {
     @Test
     void servesRestoredDocumentsWhoseHeadsWereLost() throws Exception {
         extractFixture(LOST_HEADS_FIXTURE, DATA_PATHS);
-        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             cluster.runAdmin("verify").assertSuccess("VERIFIED: 4 documents");
             cluster.getCluster().stopNode("sequencer-1");
 
@@ -150,7 +142,7 @@ class StoredFormatTest {
         }
         try (FileSystem archive =
                 FileSystems.newFileSystem(Path.of(System.getProperty("lattice.fixture")), Map.of("create", "true"))) {
-            copyFiles(directory, archive.getPath("/"), DATA_PATHS);
+            StoredFixtures.copyFiles(directory, archive.getPath("/"), DATA_PATHS);
         }
     }
 
@@ -185,52 +177,11 @@ class StoredFormatTest {
         assertThat(cluster.sendRequest("GET", "deleted", "").status()).isEqualTo(410);
     }
 
-    /** The fixture's ports may belong to another process now, so no node may try them. */
-    private static void replaceStoredAddresses(LocalCluster cluster) {
-        int basePort = cluster.getSpec().basePort();
-        cluster.startNode("coordinator-1");
-        try (var admin = new ClusterAdmin(Ensemble.parse("127.0.0.1:" + (basePort + 80), null))) {
-            cluster.waitUntilReady(List.of(cluster.getNode("coordinator-1")));
-            int port = basePort + 40;
-            for (var stored : admin.readTable(MetadataTable.NODES).values()) {
-                NodeRecord node = stored.value();
-                admin.putRecord(
-                        MetadataTable.NODES,
-                        node.nodeId(),
-                        new NodeRecord(
-                                node.nodeId(),
-                                "127.0.0.1:" + port++,
-                                node.zone(),
-                                node.incarnation(),
-                                node.shutdownWriteCounter()));
-            }
-        } catch (InterruptedException | RuntimeException exception) {
-            cluster.killAllNodes();
-            throw new IllegalStateException("Cannot open the fixture's coordinator", exception);
-        }
-    }
-
     private void extractFixture(List<String> paths) throws IOException {
         extractFixture(FIXTURE, paths);
     }
 
     private void extractFixture(Path fixture, List<String> paths) throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
-            copyFiles(archive.getPath("/"), directory, paths);
-        }
-    }
-
-    /** Omits RocksDB's diagnostic logs and native library, which are not data. */
-    private static void copyFiles(Path sourceRoot, Path targetRoot, List<String> paths) throws IOException {
-        for (String path : paths) {
-            try (Stream<Path> files = Files.walk(sourceRoot.resolve(path))) {
-                for (Path file : files.filter(
-                                each -> !each.getFileName().toString().matches("LOG.*|librocksdbjni.*"))
-                        .toList()) {
-                    Files.copy(
-                            file, targetRoot.resolve(sourceRoot.relativize(file).toString()));
-                }
-            }
-        }
+        StoredFixtures.extractPaths(fixture, paths, directory);
     }
 }

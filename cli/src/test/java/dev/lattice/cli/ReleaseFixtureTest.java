@@ -1,0 +1,154 @@
+package dev.lattice.cli;
+
+import static dev.lattice.cli.local.LocalClusterSpec.DEFAULT_SHARD_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.lattice.protocol.FeatureLevel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Opens what {@code scripts/write-fixture.sh} wrote with each release, and expects the responses which that release
+ * gave. Never regenerate a fixture to make this pass.
+ */
+@ParameterizedClass
+@CsvSource({"24faa12, false", "f04f6c4, false", "672cf1ba, true", "c90fd4fc, true"})
+class ReleaseFixtureTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String RESPONSES_PATH = "responses.jsonl";
+    private static final int MIN_RESPONSE_COUNT = 19;
+
+    private final Path fixture;
+    private final boolean storesConflicts;
+
+    @TempDir
+    Path directory;
+
+    ReleaseFixtureTest(String commit, boolean storesConflicts) {
+        this.fixture = Path.of("src", "test", "resources", "releases", commit + ".zip");
+        this.storesConflicts = storesConflicts;
+    }
+
+    @Test
+    void opensDataDirectoriesAndRaisesTheirLevel() throws Exception {
+        StoredFixtures.extractPaths(fixture, StoredFixtures.DATA_PATHS, directory);
+        StoredFixtures.extractPaths(fixture, List.of(RESPONSES_PATH), directory);
+        try (var cluster = new TestCluster(directory, 1, DEFAULT_SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
+            assertStoredContent(cluster);
+            assertThat(cluster.readText("journaled")).isEqualTo("Not yet applied\n");
+
+            cluster.runAdmin("raise-level", String.valueOf(FeatureLevel.HIGHEST))
+                    .assertSuccess("The feature level is " + FeatureLevel.HIGHEST);
+
+            assertStoredContent(cluster);
+            assertEditable(cluster);
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
+        }
+    }
+
+    @Test
+    void restoresBackup() throws Exception {
+        StoredFixtures.extractPaths(fixture, List.of("backup", RESPONSES_PATH), directory);
+        try (var cluster = new TestCluster(directory, 1, 2)) {
+            cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 6 documents");
+
+            assertStoredContent(cluster);
+            assertEditable(cluster);
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 6 documents");
+        }
+    }
+
+    private void assertStoredContent(TestCluster cluster) throws Exception {
+        List<String> lines = Files.readAllLines(directory.resolve(RESPONSES_PATH));
+        assertThat(lines).hasSizeGreaterThanOrEqualTo(MIN_RESPONSE_COUNT);
+        for (String line : lines) {
+            JsonNode expected = JSON.readTree(line);
+            String path = expected.get("path").asText();
+            TestCluster.Response actual = cluster.sendRequest("GET", path, "");
+            assertThat(actual.status())
+                    .as(path)
+                    .isEqualTo(expected.get("status").asInt());
+            if (actual.status() == 200) {
+                assertContainsFields(actual.body(), expected.get("body"), path + " at ");
+            }
+        }
+        if (storesConflicts) {
+            assertThat(cluster.sendRequest("GET", "conflict/conflicts", "")
+                            .body()
+                            .findValuesAsText("insert"))
+                    .containsExactly("300", "475");
+        }
+        assertThat(readWithOldToken(cluster, "former", "typed")).contains("token_revoked");
+        assertThat(readWithOldToken(cluster, "guest", "contract")).contains("token_revoked");
+        assertThat(readWithOldToken(cluster, "guest", "frozen")).contains("Signed");
+    }
+
+    private static void assertEditable(TestCluster cluster) throws Exception {
+        String insert = "[{\"insert\":\"Now \"}]";
+        assertThat(cluster.submitEditWithGeneration("frozen", "new", 1, 1, insert)
+                        .body()
+                        .path("code")
+                        .asText())
+                .isEqualTo("document_frozen");
+        assertThat(cluster.sendRequest("PUT", "deleted", "").status()).isEqualTo(410);
+        for (String documentId : List.of("contract", "typed", "large", "conflict")) {
+            String text = cluster.readText(documentId);
+            long seq = cluster.sendRequest("GET", documentId, "")
+                    .body()
+                    .path("seq")
+                    .asLong();
+            assertThat(cluster.submitEditWithGeneration(documentId, "new", 1, seq, insert)
+                            .body()
+                            .path("seq")
+                            .asLong())
+                    .isEqualTo(seq + 1);
+            assertThat(cluster.readText(documentId).equals("Now " + text))
+                    .as(documentId)
+                    .isTrue();
+        }
+    }
+
+    /** A later release may add fields to a response, except in a delta. */
+    private static void assertContainsFields(JsonNode actual, JsonNode expected, String pointer) {
+        if (expected.isObject() && !expected.has("ops")) {
+            expected.properties()
+                    .forEach(field -> assertContainsFields(
+                            actual.path(field.getKey()), field.getValue(), pointer + "/" + field.getKey()));
+        } else if (expected.isArray()) {
+            assertThat(actual.size()).as("the size of %s", pointer).isEqualTo(expected.size());
+            for (int index = 0; index < expected.size(); index++) {
+                assertContainsFields(actual.path(index), expected.get(index), pointer + "/" + index);
+            }
+        } else {
+            assertThat(actual.equals(expected))
+                    .as("%s is %.500s, expected %.500s", pointer, actual, expected)
+                    .isTrue();
+        }
+    }
+
+    /** Returns the response to a token of {@code user} that was issued before every fixture's revocations. */
+    private static String readWithOldToken(TestCluster cluster, String user, String documentId) throws Exception {
+        JWTClaimsSet claims = SignedJWT.parse(cluster.createEditorToken(user)).getJWTClaimsSet();
+        var token = new SignedJWT(
+                new JWSHeader(JWSAlgorithm.HS256),
+                new JWTClaimsSet.Builder(claims)
+                        .issueTime(Date.from(Instant.parse("2020-01-01T00:00:00Z")))
+                        .build());
+        token.sign(new MACSigner(cluster.getCluster().getTokenSecret()));
+        return cluster.sendRequestAs(token.serialize(), "GET", documentId, "").body();
+    }
+}
