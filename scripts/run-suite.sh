@@ -6,6 +6,8 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 readonly suite=$1
 core_count=$(nproc)
+readonly seed=$((1 + LATTICE_TEST_SEED))
+conformance_test=(node conformance/dist/src/main.js --seed "$seed")
 
 # The packages that have a suite of their own. Every other test runs in java-units or java-cli.
 declare -rA JAVA_PACKAGES=(
@@ -50,12 +52,13 @@ case $suite in
   sdk) npm --prefix web run test:cluster --workspace client ;;
   conformance)
     node --test conformance/dist/test/*.test.js
-    node conformance/dist/src/main.js
+    "${conformance_test[@]}"
     ;;
-  cells) node conformance/dist/src/main.js --cells ;;
-  nginx | haproxy) node conformance/dist/src/main.js --load-balancer "$suite" ;;
-  faults | closing-call) ./lattice bench "$suite-short" --ignore-timing --temporary-dir "$TMPDIR" ;;
+  cells) "${conformance_test[@]}" --cells ;;
+  nginx | haproxy) "${conformance_test[@]}" --load-balancer "$suite" ;;
+  faults | closing-call) ./lattice bench "$suite-short" --seed "$seed" --ignore-timing --temporary-dir "$TMPDIR" ;;
   release) scripts/test-release.sh ;;
+  upgrade) scripts/test-upgrade.sh c90fd4fc ;;
   java-lint)
     # Error Prone sees only the files that are compiled, so it compiles a copy of the sources.
     cp -R --parents pom.xml .mvn ./*/pom.xml ./*/src "$TMPDIR"
@@ -63,7 +66,6 @@ case $suite in
     mvn -B --no-transfer-progress --fail-at-end -Plint -T 1C spotless:check test-compile
     ;;
   java-units) run_java_tests 1 "**/*Test,$(format_test_patterns ! cli "${JAVA_PACKAGES[@]}")" ;;
-  java-cli) run_java_tests 4 "$(format_test_patterns '' cli)$(format_test_patterns ! "${JAVA_PACKAGES[@]}")" ;;
-  java-simulation) run_java_tests 2 "$(format_test_patterns '' "${JAVA_PACKAGES[$suite]}")" ;;
-  *) run_java_tests 4 "$(format_test_patterns '' "${JAVA_PACKAGES[$suite]}")" ;;
+  java-cli) run_java_tests 2 "$(format_test_patterns '' cli)$(format_test_patterns ! "${JAVA_PACKAGES[@]}")" ;;
+  *) run_java_tests 2 "$(format_test_patterns '' "${JAVA_PACKAGES[$suite]}")" ;;
 esac

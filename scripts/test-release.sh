@@ -3,27 +3,24 @@
 # TLS and behind nginx, and runs a hot room through it while a gateway restarts.
 set -euo pipefail
 
-# Reserves 200 ports as dev.lattice.runtime.netty.PortRange does, by listening on the last one until this script ends.
-read -r BASE_PORT < <(exec node -e '
-  const reserveRange = (basePort) =>
-    net.createServer().on("error", () => reserveRange(basePort + 200))
-      .listen(basePort + 199, "127.0.0.1", () => console.log(String(basePort)));
-  reserveRange(20000);')
-readonly BASE_PORT port_holder_pid=$!
+source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+# shellcheck source=scripts/releases.sh
+source "$source_directory/scripts/releases.sh"
+reserve_ports
 readonly PROXY_PORT=$((BASE_PORT + 99))
 readonly MONITORING_PORT_OFFSET=100
 readonly TIMEOUT_SECONDS=120
 
-source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 work_directory=$(mktemp -d)
 cd "$work_directory"
 
 clean_up() {
   local exit_code=$?
-  for pid in "$port_holder_pid" $(jobs -p); do
+  for pid in $(jobs -p); do
     kill -KILL "$pid" 2>/dev/null || true
   done
-  wait 2>/dev/null
+  # shellcheck disable=SC2046 # A plain `wait` would also wait for the holder of the ports.
+  [[ -z $(jobs -p) ]] || wait $(jobs -p) 2>/dev/null || true
   if ((exit_code == 0)); then
     rm -rf "$work_directory"
   else
@@ -116,7 +113,8 @@ nginx -p "$work_directory" -c nginx.conf -e nginx.log &
 curl --silent --show-error --fail --retry 10 --retry-connrefused --output editor.html "http://127.0.0.1:$PROXY_PORT/"
 grep -q '<script' editor.html
 
-lattice bench hot-room --urls "http://127.0.0.1:$PROXY_PORT" --scale 0.2 --warmup 2s --duration 15s --ignore-timing &
+lattice bench hot-room --urls "http://127.0.0.1:$PROXY_PORT" --scale 0.2 --warmup 2s --duration 15s --ignore-timing \
+  --seed $((1 + ${LATTICE_TEST_SEED:-0})) &
 bench_pid=$!
 wait_for_response "${gateway_ports[0]}" /metrics '^lattice_gateway_submits_total [1-9][0-9]{2}'
 kill -TERM "$restarted_pid"

@@ -5,16 +5,20 @@
 set -euo pipefail
 
 if (($# != 1)); then
-  echo "Usage: scripts/test-upgrade.sh EARLIER_COMMIT. Set BASE_PORT to the first of 200 free ports; the default is 8080." >&2
+  echo "Usage: scripts/test-upgrade.sh EARLIER_COMMIT" >&2
   exit 2
 fi
-readonly BASE_PORT=${BASE_PORT:-8080}
 readonly TIMEOUT_SECONDS=120
 readonly LOAD_SECONDS=180
 
 source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+# shellcheck source=scripts/releases.sh
+source "$source_directory/scripts/releases.sh"
+earlier=$(build_release "$1")
+reserve_ports
 work_directory=$(mktemp -d)
-readonly current=$source_directory/lattice earlier=$work_directory/earlier/lattice cluster=$work_directory/cluster
+readonly seed=$((1 + ${LATTICE_TEST_SEED:-0}))
+readonly current=$source_directory/lattice earlier cluster=$work_directory/cluster
 
 clean_up() {
   local exit_code=$?
@@ -94,12 +98,11 @@ upgrade_node() {
   start_current_node "$1"
 }
 
-mkdir "$work_directory/earlier"
-git -C "$source_directory" archive "$1" | tar -x -C "$work_directory/earlier"
 "$source_directory/scripts/build.sh"
 "$earlier" cluster start --detach --no-sample --data-dir "$cluster" --base-port "$BASE_PORT"
 "$earlier" admin revoke before-upgrade --data-dir "$cluster"
-"$earlier" bench hot-room --data-dir "$cluster" --scale 0.2 --warmup 2s --duration "${LOAD_SECONDS}s" --ignore-timing &
+"$earlier" bench hot-room --data-dir "$cluster" --scale 0.2 --warmup 2s --duration "${LOAD_SECONDS}s" --ignore-timing \
+  --seed "$seed" &
 bench_pid=$!
 wait_until has_response gateway-1 /metrics '^lattice_gateway_submits_total [1-9][0-9]{2}'
 
@@ -116,6 +119,7 @@ for node_id in coordinator-{1..3} sequencer-{1..3} gateway-{1..2}; do
   "$current" admin revoke "after-$node_id" --data-dir "$cluster"
 done
 wait_until "$current" admin raise-level "$level" --data-dir "$cluster"
+echo "Upgraded to feature level $level under $((SECONDS - load_start_seconds)) s of load."
 if ((SECONDS - load_start_seconds > LOAD_SECONDS)); then
   echo "The upgrade outlasted the load of $LOAD_SECONDS s." >&2
   exit 1
@@ -139,7 +143,7 @@ if ((level > earlier_level)); then
   upgrade_node gateway-2
   echo "A sequencer and a gateway of $1 were refused at feature level $level."
 fi
-"$current" bench same-position --data-dir "$cluster" --rooms 10
+"$current" bench same-position --data-dir "$cluster" --rooms 10 --seed "$seed"
 wait_until "$current" admin status --data-dir "$cluster"
 "$current" admin verify --data-dir "$cluster"
 echo "The upgrade from $1 passed in $SECONDS s."

@@ -55,6 +55,7 @@ list_commands() {
     sdk | conformance) echo nginx haproxy ;;
     nginx | haproxy) echo "$1" ;;
     release) echo curl nginx ;;
+    upgrade) echo curl git ps ;;
   esac
 }
 
