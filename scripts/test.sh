@@ -86,7 +86,8 @@ build_suites() {
   conformance/run.sh --help >/dev/null # Builds the conformance test.
   if [[ " ${suites[*]}" == *" java-"* ]]; then
     # One test runs, so that Surefire has its downloads before several Maven processes need them.
-    mvn -B -q -T 1C -Dtest=LocalClusterSpecTest test
+    local output
+    output=$(mvn -B -q -T 1C -Dtest=LocalClusterSpecTest test 2>&1) || { echo "$output" && exit 1; }
   fi
 }
 
