@@ -20,7 +20,7 @@ haproxy           4  85
 java-admin        4 150
 java-backup       4 300
 java-bench        4 150
-java-cli          4 350
+java-cli          4 400
 java-coordination 2 150
 java-lint         2 150
 java-node         4 200

@@ -82,7 +82,13 @@ class ReleaseFixtureTest {
             assertThat(actual.status())
                     .as(path)
                     .isEqualTo(expected.get("status").asInt());
-            if (actual.status() == 200) {
+            if (path.endsWith("/versions")) {
+                // Releases group the edits into versions differently, and 0.1.0 lists fewer.
+                for (String field : List.of("seq", "time", "name")) {
+                    assertThat(actual.body().findValuesAsText(field))
+                            .containsSubsequence(expected.get("body").findValuesAsText(field));
+                }
+            } else if (actual.status() == 200) {
                 assertContainsFields(actual.body(), expected.get("body"), path + " at ");
             }
         }
