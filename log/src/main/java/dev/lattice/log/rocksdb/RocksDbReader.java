@@ -65,16 +65,7 @@ class RocksDbReader implements KeyValueReader {
         List<Range> overlaps = lostRanges.listOverlaps(new Range(startKey, endKey));
         byte[] readableEndKey = overlaps.isEmpty() ? endKey : overlaps.get(0).startKey();
         boolean isStopped = Arrays.compareUnsigned(startKey, readableEndKey) < 0
-                && iterateRange(startKey, readableEndKey, iterator -> {
-                            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
-                                var value = new KeyValue(iterator.key(), iterator.value());
-                                if (!visitor.test(value)) {
-                                    return value;
-                                }
-                            }
-                            return null;
-                        })
-                        != null;
+                && scanValues(startKey, readableEndKey, visitor) != null;
         if (!isStopped && !overlaps.isEmpty()) {
             throw overlaps.get(0).createException();
         }
@@ -92,6 +83,36 @@ class RocksDbReader implements KeyValueReader {
             throw overlaps.get(0).createException();
         }
         return last;
+    }
+
+    /** Returns the value at which {@code visitor} has ended the scan, or null. */
+    private @Nullable KeyValue scanValues(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
+        boolean[] hasVisited = {false};
+        try {
+            return iterateRange(startKey, endKey, iterator -> {
+                for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
+                    hasVisited[0] = true;
+                    var value = new KeyValue(iterator.key(), iterator.value());
+                    if (!visitor.test(value)) {
+                        return value;
+                    }
+                }
+                return null;
+            });
+        } catch (StorageException failure) {
+            if (hasVisited[0]
+                    || !failure.isCorruption()
+                    || !TableFileScan.namesLaterFile(database, String.valueOf(failure.getMessage()), startKey)) {
+                throw failure;
+            }
+            try (var scan = new TableFileScan(database, readOptions)) {
+                return scan.scanRange(startKey, endKey, visitor);
+            } catch (RocksDBException exception) {
+                // A file that a compaction has just deleted must not turn corruption into another kind of failure.
+                StorageException laterFailure = translateException("scan", exception);
+                throw laterFailure.isCorruption() ? laterFailure : failure;
+            }
+        }
     }
 
     private @Nullable KeyValue iterateRange(

@@ -13,12 +13,13 @@ public record DamageLocator(KeyValueReader source, Consumer<KeyValueReader.KeyVa
     /** How far past its first differing byte the end of a lost range is located. */
     private static final int PRECISION_BYTES = 16;
 
-    /** After this many adjacent bad blocks, the rest of the damage is located as one range. */
+    /** Bounds the duration of one call. Each block costs about 150 reads. */
     private static final int MAX_ADJACENT_BLOCK_COUNT = 64;
 
     /**
      * Returns a key shortly after the damage at {@code unreadableKey}. An error message names its bad block, so a probe
-     * that meets a later one does not extend the damage over the readable keys between them.
+     * that meets a later one does not extend the damage over the readable keys between them. After {@link
+     * #MAX_ADJACENT_BLOCK_COUNT} blocks, the key is the start of the next bad one, where the caller continues.
      */
     public byte[] findReadableKey(byte[] unreadableKey, byte[] endKey) {
         byte[] key = unreadableKey;
@@ -33,7 +34,10 @@ public record DamageLocator(KeyValueReader source, Consumer<KeyValueReader.KeyVa
                 return key;
             }
         }
-        return findNextKey(key, probeKey -> isReadable(probeKey, endKey));
+        // Messages that differ with each read would never let the caller advance.
+        return findReadError(key, endKey).equals(findReadError(key, endKey))
+                ? key
+                : findNextKey(key, probeKey -> isReadable(probeKey, endKey));
     }
 
     /** Returns whether the first value from {@code key} on can be read, or none precedes {@code endKey}. */

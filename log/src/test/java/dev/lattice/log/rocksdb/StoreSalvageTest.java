@@ -21,11 +21,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreSalvageTest {
     private static final int SHARD_COUNT = 3;
@@ -100,14 +100,16 @@ class StoreSalvageTest {
         }
     }
 
-    /** A seek reads the first block of every later table file of level 0, whatever its end key. */
+    /**
+     * A seek reads the first block of every later table file of level 0, whatever its end key. With under four files, so
+     * does a point read after a false positive of the Bloom filter.
+     */
     @Test
-    @ExpectedToFail(value = "Every scan of the earlier keys fails", withExceptions = AssertionError.class)
     void keepsKeysBeforeTableFileWithBadFirstBlock() throws IOException {
         int damagedIndex = 100;
         Path source = directory.resolve("store");
         try (var store = RocksDbStore.open(source)) {
-            for (int firstIndex = 0; firstIndex < 150; firstIndex += 50) {
+            for (int firstIndex = 0; firstIndex < 200; firstIndex += 50) {
                 var batch = new WriteBatch();
                 for (int index = firstIndex; index < firstIndex + 50; index++) {
                     batch.put(createKey(DAMAGED_SHARD, index), createValue(DAMAGED_SHARD, index));
@@ -121,7 +123,67 @@ class StoreSalvageTest {
         try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
             assertThat(store.hasLostKeys(createKey(DAMAGED_SHARD, 0), createKey(DAMAGED_SHARD, damagedIndex - 1)))
                     .isFalse();
+            assertThatThrownBy(() -> store.get(createKey(DAMAGED_SHARD, damagedIndex)))
+                    .isInstanceOf(StorageException.class);
+            assertThat(store.get(createKey(DAMAGED_SHARD, 149))).isEqualTo(createValue(DAMAGED_SHARD, 149));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void scansCurrentAndSnapshotValuesBeforeTableFileWithBadFirstBlock(int seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        Path source = directory.resolve("store");
+        try (var store = RocksDbStore.open(source)) {
+            store.write(new WriteBatch().put(createKey(DAMAGED_SHARD, 100), createValue(DAMAGED_SHARD, 100)), true);
+        }
+        flipBit(source, new String(createValue(DAMAGED_SHARD, 100), 1_000, 24, StandardCharsets.ISO_8859_1));
+        try (var store = RocksDbStore.open(source)) {
+            var expectedValues = new TreeMap<Integer, Byte>();
+            changeRandomKeys(store, random, expectedValues);
+            var snapshotValues = new TreeMap<>(expectedValues);
+            try (var snapshot = store.openSnapshot()) {
+                changeRandomKeys(store, random, expectedValues);
+
+                assertScanEndsAtBadBlock(store, expectedValues);
+                assertScanEndsAtBadBlock(snapshot, snapshotValues);
+            }
+        }
+    }
+
+    /** Leaves two table files and a memtable. */
+    private static void changeRandomKeys(KeyValueStore store, SplittableRandom random, TreeMap<Integer, Byte> values) {
+        for (int count = 1; count <= 250; count++) {
+            int index = random.nextInt(95);
+            var batch = new WriteBatch();
+            if (random.nextInt(20) == 0) {
+                batch.deleteRange(createKey(DAMAGED_SHARD, index), createKey(DAMAGED_SHARD, index + 4));
+                values.subMap(index, index + 4).clear();
+            } else if (random.nextInt(4) == 0) {
+                batch.delete(createKey(DAMAGED_SHARD, index));
+                values.remove(index);
+            } else {
+                byte value = (byte) random.nextInt();
+                batch.put(createKey(DAMAGED_SHARD, index), new byte[] {value});
+                values.put(index, value);
+            }
+            store.write(batch, count % 100 == 0);
+        }
+    }
+
+    private static void assertScanEndsAtBadBlock(KeyValueReader reader, TreeMap<Integer, Byte> expectedValues) {
+        List<KeyValueReader.KeyValue> values = new ArrayList<>();
+        assertThatThrownBy(
+                        () -> reader.scanRange(createKey(DAMAGED_SHARD, 0), createKey(DAMAGED_SHARD, 101), values::add))
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue());
+        assertThat(values)
+                .usingRecursiveComparison()
+                .isEqualTo(expectedValues.entrySet().stream()
+                        .map(entry -> new KeyValueReader.KeyValue(
+                                createKey(DAMAGED_SHARD, entry.getKey()), new byte[] {entry.getValue()}))
+                        .toList());
     }
 
     @Test
