@@ -34,6 +34,22 @@ class ReplicaLagTest {
         assertThat(follower.getLog().getCommitIndex(0)).isEqualTo(owner.getLog().getCommitIndex(0));
     }
 
+    @Test
+    void copyOverLongRoundTripEnlargesItsChunks() {
+        var slowCluster = LogCluster.startCluster(3, 1, LogCluster.COMPACTING);
+        TestNode empty = slowCluster.getNode(2);
+        empty.eraseDisk();
+        slowCluster.commitEntries(0, 500);
+        slowCluster.runFor(Duration.ofSeconds(10));
+        slowCluster.getNetwork().setDelayRange(Duration.ofMillis(30), Duration.ofMillis(30));
+
+        empty.start();
+        slowCluster.assertReplicasConverge();
+
+        // The entries have 50,000 bytes, and a batch has 512.
+        assertThat(empty.getLog().getHealth().replication().receivedPageCount()).isBetween(10L, 30L);
+    }
+
     /** Each entry fills a page, and they arrive faster than a round trip and a sync in sequence could fetch them. */
     @Test
     void catchUpGainsOnBusyOwnerDespiteSlowLinkAndDisk() {

@@ -16,9 +16,12 @@ final class CopyThrottle {
 
     void recordBytes(long byteCount) {
         context.incrementCounter(LogCounter.COPY_BYTES, (double) byteCount);
-        long durationNanos =
-                TimeUnit.SECONDS.toNanos(byteCount) / context.settings().copyBytesPerSecond();
-        nextRequestNanos = Math.max(nextRequestNanos, context.getLoop().getNanoTime()) + durationNanos;
+        nextRequestNanos =
+                Math.max(nextRequestNanos, context.getLoop().getNanoTime()) + computeDurationNanos(byteCount);
+    }
+
+    long computeDurationNanos(long byteCount) {
+        return TimeUnit.SECONDS.toNanos(byteCount) / context.settings().copyBytesPerSecond();
     }
 
     void runWhenAllowed(Runnable task) {

@@ -1,6 +1,7 @@
 package dev.lattice.log.transfer;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogSettings;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.CopyCursor;
 import dev.lattice.log.storage.LogPrefix;
@@ -11,6 +12,7 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -18,6 +20,11 @@ import java.util.function.IntPredicate;
  * whole snapshot without storing it, because its own state may be needed if the peer is damaged too. For the same
  * reason, only an empty replica accepts a snapshot with gaps, which its store then reports as corruption. */
 final class ShardCopy extends Transfer {
+    private static final int MAX_BATCH_COUNT = 8;
+
+    /** Within one site, larger chunks would only delay the other traffic of a link. */
+    private static final long MIN_LONG_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private final NodeContext context;
     private final NodeStorage storage;
     private final TransferClient client;
@@ -25,6 +32,7 @@ final class ShardCopy extends Transfer {
     private final IntPredicate mayAcceptGaps;
     private final String defaultSourceId;
     private long checkedSnapshotId;
+    private int batchCount = 1;
 
     ShardCopy(
             NodeContext context,
@@ -60,10 +68,26 @@ final class ShardCopy extends Transfer {
         boolean acceptsGaps = replica.getTail().getLastIndex() == 0
                 && context.environment().getClusterLevel().isEnabled(Feature.COPY_GAPS)
                 && mayAcceptGaps.test(replica.getShard());
-        var request =
-                new TransferRequest.ReadChunk(replica.getShard(), cursor.snapshotId(), cursor.nextKey(), acceptsGaps);
-        throttle.runWhenAllowed(guardTask(() -> client.sendRequest(
-                cursor.sourceNodeId(), request, guardHandler(response -> handleResponse(cursor, response)))));
+        var request = new TransferRequest.ReadChunk(
+                replica.getShard(), cursor.snapshotId(), cursor.nextKey(), acceptsGaps, batchCount);
+        throttle.runWhenAllowed(guardTask(() -> {
+            long startNanos = context.getLoop().getNanoTime();
+            client.sendRequest(cursor.sourceNodeId(), request, guardHandler(response -> {
+                adjustChunkSize(context.getLoop().getNanoTime() - startNanos);
+                handleResponse(cursor, response);
+            }));
+        }));
+    }
+
+    /** Enlarges the chunks while the round trip, and not the throttle, limits the copy, unless they begin to fill the link. */
+    private void adjustChunkSize(long roundTripNanos) {
+        LogSettings settings = context.settings();
+        if (roundTripNanos > settings.leaseTimeoutNanos() / 4) {
+            batchCount = Math.max(1, batchCount / 2);
+        } else if (roundTripNanos > MIN_LONG_ROUND_TRIP_NANOS
+                && roundTripNanos > 4 * throttle.computeDurationNanos((long) batchCount * settings.batchBytes())) {
+            batchCount = Math.min(batchCount + 1, MAX_BATCH_COUNT);
+        }
     }
 
     private void handleResponse(CopyCursor cursor, TransferResponse response) {

@@ -21,7 +21,8 @@ public sealed interface TransferRequest extends TypedMessage {
                         fields.readVarint32(),
                         fields.readVarint(),
                         fields.readBytes(),
-                        fields.hasRemaining() && fields.readBoolean());
+                        fields.hasRemaining() && fields.readBoolean(),
+                        fields.hasRemaining() ? fields.readVarint32() : 1);
             case ReadRange.TYPE ->
                 new ReadRange(fields.readVarint32(), fields.readVarint(), fields.readBytes(), fields.readBytes());
             default -> null;
@@ -65,8 +66,9 @@ public sealed interface TransferRequest extends TypedMessage {
     }
 
     /** Reads stored state from {@code startKey}. For an unknown {@code snapshotId}, the source starts a new snapshot.
-     * With {@code acceptsGaps}, a damaged source answers with a {@link TransferResponse.RangePage} instead of refusing. */
-    record ReadChunk(int shard, long snapshotId, byte[] startKey, boolean acceptsGaps)
+     * With {@code acceptsGaps}, a damaged source answers with a {@link TransferResponse.RangePage} instead of refusing.
+     * The chunk has up to {@code batchCount} times the source's batch size; earlier releases ignore that field. */
+    record ReadChunk(int shard, long snapshotId, byte[] startKey, boolean acceptsGaps, int batchCount)
             implements TransferRequest, ShardMessage {
         static final int TYPE = 2;
 
@@ -80,7 +82,8 @@ public sealed interface TransferRequest extends TypedMessage {
             writer.writeVarint(shard)
                     .writeVarint(snapshotId)
                     .writeBytes(startKey)
-                    .writeBoolean(acceptsGaps);
+                    .writeBoolean(acceptsGaps)
+                    .writeVarint(batchCount);
         }
     }
 

@@ -84,8 +84,7 @@ public final class TransferServer {
 
         long commitIndex = replica.getCommitIndex();
         long appliedIndex = tail.getBase().index();
-        int maxBytes = context.settings().batchBytes()
-                * Math.min(request.batchCount(), context.settings().getMaxPageBatchCount());
+        int maxBytes = computePageBytes(request.batchCount());
         boolean hasTarget = !request.target().equals(LogPosition.START);
         long lastIndex = hasTarget ? request.target().index() : commitIndex;
         long afterIndex = tail.containsPrefix(request.last())
@@ -137,12 +136,15 @@ public final class TransferServer {
                                 storage.getEntryApplier(),
                                 startKey,
                                 StoreFormat.createStateEndKey(shard),
-                                context.settings().batchBytes(),
+                                computePageBytes(request.batchCount()),
                                 /* roundsGap= */ false)
                         : snapshot.readChunk(
-                                storage.getEntryApplier(),
-                                startKey,
-                                context.settings().batchBytes()));
+                                storage.getEntryApplier(), startKey, computePageBytes(request.batchCount())));
+    }
+
+    private int computePageBytes(int batchCount) {
+        return context.settings().batchBytes()
+                * Math.min(batchCount, context.settings().getMaxPageBatchCount());
     }
 
     private void readRange(String receiverId, TransferRequest.ReadRange request, Consumer<TransferResponse> respond) {

@@ -49,7 +49,7 @@ class DecoderFuzzTest {
         fuzzMessages(
                 TransferRequest::readFrom,
                 new TransferRequest.ReadEntries(1, 200, new LogPrefix(POSITION, 5), POSITION, 2),
-                new TransferRequest.ReadChunk(1, 7, new byte[] {1}, true));
+                new TransferRequest.ReadChunk(1, 7, new byte[] {1}, true, 2));
         fuzzMessages(
                 TransferResponse::readFrom,
                 new TransferResponse.Entries(BATCH, 202, 200),
