@@ -54,7 +54,7 @@ final class RevokeCommand implements Callable<Integer> {
         try (var admin = new ClusterAdmin(ensemble)) {
             admin.storeRevocation(revocation);
             ClusterConfig config = admin.readConfig();
-            if (Feature.LOCAL_METADATA.isEnabledAt(config.featureLevel())) {
+            if (Feature.LOCAL_METADATA.isEnabledAt(config.featureLevel()) && hasUpgradedSequencer(admin)) {
                 storeOnSequencer(
                         revocation,
                         ensemble,
@@ -66,6 +66,12 @@ final class RevokeCommand implements Callable<Integer> {
                 "Revoked the tokens of user=%s for document=%s that were issued before %s.%n",
                 user, documentId, Instant.ofEpochMilli(revocation.issuedBeforeMillis()));
         return 0;
+    }
+
+    /** The last build of 0.3.0 supports feature level 4, but keeps no copy. */
+    private static boolean hasUpgradedSequencer(ClusterAdmin admin) {
+        return admin.readTable(MetadataTable.STATUSES).values().stream()
+                .anyMatch(status -> !status.value().release().version().startsWith("0.3."));
     }
 
     /** Returns once one of {@code nodes} has {@code revocation} on its disk, so that it survives a rollback of the coordinators. */

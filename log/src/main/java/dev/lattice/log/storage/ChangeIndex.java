@@ -28,10 +28,15 @@ public record ChangeIndex(int shard, EntryApplier applier) {
     /** Adds {@code entries} to the {@code batch} that applies them. Blocks. */
     void putEntries(KeyValueReader store, EntryBatch entries, WriteBatch batch) {
         LogPosition previous = entries.previous();
-        long startIndex = readCoverage(store)
-                .filter(coverage -> coverage.last().equals(entries.previous()))
-                .map(Coverage::startIndex)
-                .orElse(previous.index());
+        Optional<Coverage> coverage = readCoverage(store);
+        boolean isContinued = coverage.isPresent() && coverage.get().last().equals(previous);
+        if (coverage.isPresent() && !isContinued) {
+            // A release without this index has applied entries, and may have replaced the log without deleting it.
+            batch.deleteRange(
+                    StoreFormat.createKey(StoreFormat.CHANGE_INDEX_TAG, shard),
+                    StoreFormat.createKey(StoreFormat.CHANGE_INDEX_TAG, shard + 1));
+        }
+        long startIndex = isContinued ? coverage.get().startIndex() : previous.index();
         for (LogEntry entry : entries.entries()) {
             if (entry.epoch() != previous.epoch()) {
                 batch.put(createEpochEndKey(previous.epoch()), encodeIndex(previous.index()));

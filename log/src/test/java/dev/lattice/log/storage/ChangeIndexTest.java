@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,27 @@ class ChangeIndexTest {
                             .isEmpty();
                 }
             }
+        }
+    }
+
+    /** An earlier release neither updates the index nor deletes it when a copy replaces the log. */
+    @Test
+    void forgetsEpochsOfLogThatEarlierReleaseHasReplaced() {
+        var random = new SplittableRandom(1);
+        try (var store = RocksDbStore.open(directory.resolve("store"))) {
+            applyBatches(store, random, true);
+            applyBatches(store, random, true);
+            applyBatches(store, random, true);
+            List<LogPosition> droppedPositions = IntStream.rangeClosed(1, log.size())
+                    .mapToObj(this::getPosition)
+                    .toList();
+            log.clear();
+            log.add(new LogEntry(1_000, 1, new byte[0]));
+            applyBatches(store, random, false);
+            applyBatches(store, random, true);
+
+            assertThat(droppedPositions)
+                    .allMatch(position -> listChanges(store, position).isEmpty());
         }
     }
 
