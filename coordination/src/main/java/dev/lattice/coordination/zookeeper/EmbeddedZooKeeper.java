@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.SyncRequestProcessor;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
@@ -111,7 +113,10 @@ final class EmbeddedZooKeeper {
         System.setProperty("zookeeper.learner.closeSocketAsync", "true");
         // Bounds the transactions that a start replays, and the size of each log file.
         System.setProperty("zookeeper.snapCount", "20000");
-        System.setProperty("zookeeper.preAllocSize", "4096");
+        SyncRequestProcessor.setSnapSizeInBytes(DurableSnapshotLog.MAX_LOG_BYTES);
+        // The padding counts toward that limit. Its system property is read too early, when an empty disk is
+        // initialized.
+        FileTxnLog.setPreallocSize(DurableSnapshotLog.MAX_LOG_BYTES / 8);
     }
 
     /** Halts a node's process. ZooKeeper's threads have handlers of their own, which only log. */

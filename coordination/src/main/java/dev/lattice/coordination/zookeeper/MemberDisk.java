@@ -13,7 +13,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MemberDisk implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberDisk.class);
-    private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
     private final Path directory;
     private final Path currentDirectory;
@@ -114,10 +112,6 @@ final class MemberDisk implements AutoCloseable {
         FileOperations.syncPath(currentDirectory);
         FileOperations.syncPath(directory);
         FileOperations.deleteTree(previousDirectory);
-    }
-
-    void purgeOldSnapshots() throws IOException {
-        PurgeTxnLog.purge(currentDirectory.toFile(), currentDirectory.toFile(), RETAINED_SNAPSHOT_COUNT);
     }
 
     @Override

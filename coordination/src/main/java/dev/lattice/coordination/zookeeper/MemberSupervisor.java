@@ -41,7 +41,6 @@ final class MemberSupervisor implements AutoCloseable {
     private static final Duration STARTING_PERIOD = Duration.ofSeconds(10);
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
 
     /** Bounds the elections under a load that makes any leader slow. */
     private static final Duration RESIGNATION_INTERVAL = Duration.ofSeconds(30);
@@ -62,7 +61,6 @@ final class MemberSupervisor implements AutoCloseable {
     private @Nullable EmbeddedZooKeeper server;
     private long stateStartNanos = System.nanoTime();
     private long lastResignationNanos = System.nanoTime() - RESIGNATION_INTERVAL.toNanos();
-    private long lastPurgeNanos = System.nanoTime();
 
     MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, EventLoop loop) throws IOException {
         this.ensemble = ensemble;
@@ -243,10 +241,6 @@ final class MemberSupervisor implements AutoCloseable {
             if (degraded && runningServer.isLeader() && hasElapsed(lastResignationNanos, RESIGNATION_INTERVAL)) {
                 lastResignationNanos = System.nanoTime();
                 runningServer.resignLeadership();
-            }
-            if (hasElapsed(lastPurgeNanos, PURGE_INTERVAL)) {
-                lastPurgeNanos = System.nanoTime();
-                disk.purgeOldSnapshots();
             }
         } else if (!runningServer.isRunning()
                 || (joining && runningServer.isSearchingForLeader() && hasElapsed(stateStartNanos, JOIN_TIMEOUT))) {
