@@ -20,6 +20,8 @@
   <logger name="org.apache.zookeeper" level="ERROR" additivity="false">
     <appender-ref ref="connectionLosses"/>
   </logger>
+  <!-- Its only error is the refused reconnection of SingleConnectionHostProvider. -->
+  <logger name="org.apache.zookeeper.ClientCnxnSocketNIO" level="OFF"/>
   <root level="${LATTICE_LOG_LEVEL:-INFO}">
     <appender-ref ref="queue"/>
   </root>

@@ -25,8 +25,6 @@ import java.util.function.Consumer;
  * and only adds what is missing, so creation can be repeated after an interruption at any point.
  */
 public final class ClusterCreator {
-    public static final int MAX_SHARD_COUNT = 8_192;
-
     /** How creation ended. */
     public enum Status {
         CREATED,
@@ -56,8 +54,9 @@ public final class ClusterCreator {
         if (sequencerCount < 1) {
             throw new IllegalArgumentException("sequencerCount=" + sequencerCount + " must be at least 1");
         }
-        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
-            throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
+        if (shardCount < 1 || shardCount > ClusterConfig.MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException(
+                    "shardCount=" + shardCount + " must be from 1 to " + ClusterConfig.MAX_SHARD_COUNT);
         }
         this.loop = loop;
         this.store = store;
@@ -143,7 +142,7 @@ public final class ClusterCreator {
             return;
         }
         var outcomes = new ArrayList<Outcome>();
-        missingRecords.forEach((key, value) -> store.compareAndSet(table, key, MetadataStore.ABSENT, value, outcome -> {
+        missingRecords.forEach((key, value) -> store.compareAndSet(table, key, null, value, outcome -> {
             outcomes.add(outcome);
             if (outcomes.size() < missingRecords.size()) {
                 return;

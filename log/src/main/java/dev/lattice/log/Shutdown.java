@@ -62,14 +62,14 @@ final class Shutdown {
         // The next start then has fewer entries to apply again.
         storage.getStoreWriter().writeBatch(new WriteBatch(), true, this::completeWrite, this::completeWrite);
         storage.close();
-        NodeRecord node = registration.nodeRecord().value();
+        NodeRecord node = registration.nodeRecord();
         long writeCounter = storage.getGroupCommit().getWriteCounter();
         context.environment()
                 .metadata()
                 .compareAndSet(
                         MetadataTable.NODES,
                         node.nodeId(),
-                        registration.nodeRecord().version(),
+                        node,
                         new NodeRecord(
                                 node.nodeId(),
                                 node.address(),

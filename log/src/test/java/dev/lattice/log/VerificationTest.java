@@ -228,7 +228,7 @@ class VerificationTest {
         cluster.forceRecovery(0);
         cluster.waitUntil("the forced recovery", () -> lagging.isServing(0));
         assertThat(cluster.getHistory(0).getEntryCount()).isZero();
-        assertThat(lagging.getLog().getRecoveryEpoch(0)).isEqualTo(2);
+        assertThat(lagging.getLog().getRecoveryEpoch(0)).isEqualTo(1025);
 
         owner.start();
         follower.start();
@@ -237,7 +237,7 @@ class VerificationTest {
         cluster.commitEntries(0, 1);
 
         assertThat(cluster.findOwner(0).orElseThrow().getLog().getRecoveryEpoch(0))
-                .isEqualTo(2);
+                .isEqualTo(1025);
     }
 
     @Test

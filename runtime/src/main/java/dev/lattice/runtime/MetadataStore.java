@@ -5,22 +5,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinators, as a store of versioned records. Every method is called on the caller's event loop, and every
  * callback runs there exactly once, never before the method returns.
  */
 public interface MetadataStore {
-    /** The {@code expectedVersion} of a record that must not exist. */
-    int ABSENT = -1;
-
-    /** A record and its version, which is 0 at creation and grows by 1 with each write. Records are never deleted. */
+    /**
+     * A record and its version, which is 0 at creation and grows by 1 with each write. Coordinators that lose writes reuse
+     * their versions, so a version does not identify a value.
+     */
     record Versioned<T>(T value, int version) {}
 
     /** The result of a compare-and-set. */
     enum Outcome {
         APPLIED,
-        /** The version differed, and this call changed nothing. */
+        /** The record had another value, and this call changed nothing. */
         CONFLICT,
         /** The coordinators did not answer in time. The write may have applied, or may still apply. */
         UNKNOWN
@@ -39,22 +40,22 @@ public interface MetadataStore {
     }
 
     /**
-     * Writes {@code value} if the record's version is {@code expectedVersion}. Concurrent calls are pipelined. Before {@link
-     * Outcome#APPLIED} is reported, this store's watches of other tables have reported every write that precedes it.
+     * Writes {@code value} if the record equals {@code expectedValue}, which is null if the record must not exist. Concurrent
+     * calls are pipelined. Before {@link Outcome#APPLIED} is reported, this store's watches of other tables have reported
+     * every write that precedes it.
      */
     <T> void compareAndSet(
-            MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback);
+            MetadataTable<T> table, String key, @Nullable T expectedValue, T value, Consumer<Outcome> callback);
 
     /**
      * Reports every existing record of {@code table}, then changes, for the life of the store. Reports may be late and
-     * may skip versions, but the versions of one key only grow, and the latest one is eventually reported.
+     * may skip versions, but the current record is eventually reported. After lost writes, that is an earlier one.
      */
     <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener);
 
     /**
-     * Like {@link #watchTable}, for a listener that accepts versions in any order. After each connection to the coordinators,
-     * which may have lost writes, it passes to {@code onReset} each reported key whose record has changed or is
-     * absent, and then reports reused versions of that key too.
+     * Like {@link #watchTable}. After each connection to the coordinators, which may have lost writes, it also passes to
+     * {@code onReset} each reported key whose record has changed or is absent.
      */
     default <T> void watchTableWithResets(
             MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Consumer<String> onReset) {

@@ -9,9 +9,11 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Adds revocations to the coordinators, one at a time so that concurrent requests do not conflict. */
 public final class RevocationWriter {
@@ -19,6 +21,9 @@ public final class RevocationWriter {
     private static final int MAX_QUEUED_COUNT_PER_ADMIN = 32;
     private static final int MAX_ATTEMPT_COUNT = 8;
     private static final int RETRY_MILLIS = 500;
+
+    /** The only failure that the same request can soon overcome. */
+    public static final Failure NO_ANSWER = createFailure(ErrorCode.OVERLOADED, "the coordinators did not answer");
 
     private record Request(StoredRevocation revocation, Consumer<DocumentResponse> callback) {}
 
@@ -71,17 +76,13 @@ public final class RevocationWriter {
                 MetadataTable.REVOCATIONS,
                 key,
                 table -> table.ifPresentOrElse(
-                        buckets -> writeBucket(
-                                key,
-                                buckets.getOrDefault(
-                                        key, new Versioned<>(new RevocationBucket(List.of()), MetadataStore.ABSENT)),
-                                attempt),
-                        this::failAllRequests));
+                        buckets -> writeBucket(key, buckets.get(key), attempt), this::failAllRequests));
     }
 
-    private void writeBucket(String key, Versioned<RevocationBucket> stored, int attempt) {
-        Optional<RevocationBucket> bucket =
-                stored.value().addRevocation(requests.element().revocation(), loop.getWallClockMillis());
+    private void writeBucket(String key, @Nullable Versioned<RevocationBucket> stored, int attempt) {
+        RevocationBucket storedBucket = stored == null ? null : stored.value();
+        Optional<RevocationBucket> bucket = Objects.requireNonNullElse(storedBucket, new RevocationBucket(List.of()))
+                .addRevocation(requests.element().revocation(), loop.getWallClockMillis());
         if (bucket.isEmpty()) {
             String cause = " is full of revocations from the last " + RevocationBucket.MIN_RETENTION.toDays() + " days";
             finishRequest(
@@ -90,7 +91,7 @@ public final class RevocationWriter {
                             : createFailure(ErrorCode.OVERLOADED, "the table" + cause));
             return;
         }
-        metadata.compareAndSet(MetadataTable.REVOCATIONS, key, stored.version(), bucket.get(), outcome -> {
+        metadata.compareAndSet(MetadataTable.REVOCATIONS, key, storedBucket, bucket.get(), outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
                 StoredRevocation effective = bucket.get()
                         .findFulfilling(requests.element().revocation())
@@ -109,8 +110,7 @@ public final class RevocationWriter {
     private void failAllRequests() {
         List<Request> failedRequests = List.copyOf(requests);
         requests.clear();
-        failedRequests.forEach(request ->
-                request.callback().accept(createFailure(ErrorCode.OVERLOADED, "the coordinators did not answer")));
+        failedRequests.forEach(request -> request.callback().accept(NO_ANSWER));
     }
 
     public static Failure createFailure(ErrorCode code, String cause) {

@@ -5,7 +5,6 @@ import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.OwnershipListener;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.ClusterConfig;
-import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.Network;
 import dev.lattice.runtime.storage.BlobStore;
 import dev.lattice.sequencer.admin.AdminSession;
@@ -15,6 +14,7 @@ import dev.lattice.sequencer.link.GatewayRoster;
 import dev.lattice.sequencer.link.KeyedRequests;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
+import dev.lattice.sequencer.link.ResumeKeyWatcher;
 import dev.lattice.sequencer.link.RevocationRelay;
 import dev.lattice.sequencer.link.SequencerHealth;
 import dev.lattice.sequencer.link.ServiceContext;
@@ -114,9 +114,7 @@ public final class SequencerNode {
             health.setChangeListener(statusReporter::reportChange);
             member = new ClusterMember(shards, directory, statusReporter);
             var liveService = new LiveService(context, health, gateways);
-            environment
-                    .metadata()
-                    .watchTable(MetadataTable.RESUME_KEYS, (key, stored) -> liveService.setResumeKey(stored));
+            new ResumeKeyWatcher().start(environment.loop(), environment.metadata(), liveService::setResumeKey);
             liveService.start(environment.network());
             environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
             environment

@@ -5,7 +5,6 @@ import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
-import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.link.GatewayRoster;
@@ -39,7 +38,7 @@ final class StatusReporter {
     private boolean stopping;
     private boolean writing;
     private boolean changeScheduled;
-    private @Nullable Integer knownVersion;
+    private @Nullable NodeStatus storedStatus;
 
     StatusReporter(
             LogEnvironment environment,
@@ -59,7 +58,7 @@ final class StatusReporter {
     void start() {
         environment.metadata().watchTable(MetadataTable.NODES, (nodeId, node) -> {
             if (nodeId.equals(environment.nodeId())) {
-                incarnation = node.value().incarnation();
+                incarnation = Math.max(incarnation, node.value().incarnation());
             }
         });
         reportAndReschedule();
@@ -124,8 +123,8 @@ final class StatusReporter {
             return;
         }
         writing = true;
-        if (knownVersion != null) {
-            writeVersion(knownVersion);
+        if (storedStatus != null) {
+            replaceStatus(storedStatus);
             return;
         }
         environment.metadata().readTable(MetadataTable.STATUSES, table -> {
@@ -134,11 +133,11 @@ final class StatusReporter {
                 return;
             }
             var stored = table.get().get(environment.nodeId());
-            writeVersion(stored == null ? MetadataStore.ABSENT : stored.version());
+            replaceStatus(stored == null ? null : stored.value());
         });
     }
 
-    private void writeVersion(int expectedVersion) {
+    private void replaceStatus(@Nullable NodeStatus expectedStatus) {
         ReplicatedLog.Health health = log.getHealth();
         var status = new NodeStatus(
                 environment.nodeId(),
@@ -159,9 +158,9 @@ final class StatusReporter {
                 health.replication());
         environment
                 .metadata()
-                .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {
+                .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedStatus, status, outcome -> {
                     writing = false;
-                    knownVersion = outcome == Outcome.APPLIED ? Integer.valueOf(expectedVersion + 1) : null;
+                    storedStatus = outcome == Outcome.APPLIED ? status : null;
                 });
     }
 }

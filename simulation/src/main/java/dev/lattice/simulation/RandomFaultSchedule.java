@@ -71,7 +71,7 @@ final class RandomFaultSchedule {
     }
 
     /** Half of the faults follow a step of the recovery from an earlier one, which random times would rarely hit. */
-    private static SequencerHost waitForNextTarget(ClusterRun run) {
+    static SequencerHost waitForNextTarget(ClusterRun run) {
         ScheduleContext context = run.context;
         RandomGenerator random = context.getRandom();
         if (random.nextBoolean()) {

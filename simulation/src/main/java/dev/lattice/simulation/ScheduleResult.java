@@ -21,8 +21,9 @@ record ScheduleResult(
         SortedMap<String, Long> pathCounts) {
     private static final int SEEDS_PER_SINGLE_FAULT_SCHEDULE = 4;
     private static final int SEEDS_PER_ROLLBACK_SCHEDULE = 16;
+    private static final int COORDINATOR_ROLLBACK_REMAINDER = 7;
 
-    /** Runs the schedule of {@code seed}. Every fourth seed is the next single fault, one in 16 is a rollback, and the others are random faults. */
+    /** Runs the schedule of {@code seed}. Every fourth seed is the next single fault, one in 16 each rolls back a sequencer or the coordinators, and the others are random faults. */
     static ScheduleResult runSeed(long seed) {
         var context = new ScheduleContext(seed);
         RandomGenerator random = context.getRandom();
@@ -46,6 +47,8 @@ record ScheduleResult(
                 new SingleFaultSchedule(run, fault).runSchedule(Duration.ofMillis(random.nextInt(maxMillis)));
             } else if (rollback) {
                 new RollbackSchedule(run).runSchedule();
+            } else if (seed % SEEDS_PER_ROLLBACK_SCHEDULE == COORDINATOR_ROLLBACK_REMAINDER) {
+                CoordinatorRollbackSchedule.runSchedule(run);
             } else {
                 RandomFaultSchedule.runSchedule(run);
             }

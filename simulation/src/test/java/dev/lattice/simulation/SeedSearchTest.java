@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeedSearchTest {
     /** Covers each single fault twice, with three times as many schedules of random faults. */
@@ -38,6 +37,8 @@ class SeedSearchTest {
                         "client.rejection",
                         "cluster.converted",
                         "cluster.level-raised",
+                        "fault.coordinator-rollback",
+                        "fault.forced-recovery",
                         "fault.rollback-and-restart",
                         "fault.rollback-and-resume",
                         "lattice.gateway.entries.fetched",
@@ -71,13 +72,11 @@ class SeedSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An owner change delays the paced checks", withExceptions = AssertionError.class)
     void conflictChecksEndInTimeDespiteOwnerChange() throws InterruptedException, ExecutionException {
         assertSeedPasses(50_527_793);
     }
 
     @Test
-    @ExpectedToFail(value = "The last of several shard copies ends late", withExceptions = AssertionError.class)
     void successiveCopiesEndInTime() throws InterruptedException, ExecutionException {
         assertSeedPasses(50_546_594);
     }

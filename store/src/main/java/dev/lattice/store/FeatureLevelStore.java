@@ -5,10 +5,12 @@ import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
+import dev.lattice.runtime.RecordRestorer;
 import dev.lattice.runtime.storage.WriteBatch;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,10 +50,9 @@ public final class FeatureLevelStore {
         savedLevel = loadedLevel;
         saveLevel();
         environment.getClusterLevel().addListener(this::saveLevel);
-        environment
-                .metadata()
-                .watchTableWithResets(
-                        MetadataTable.CLUSTER, (recordKey, config) -> restoreLevel(config), recordKey -> readConfig());
+        var restorer = new RecordRestorer<>(
+                environment.loop(), environment.metadata(), MetadataTable.CLUSTER, ClusterConfig.KEY, this::raiseLevel);
+        environment.metadata().watchTable(MetadataTable.CLUSTER, restorer::handleReport);
     }
 
     private void saveLevel() {
@@ -84,36 +85,11 @@ public final class FeatureLevelStore {
                         });
     }
 
-    private void readConfig() {
-        environment
-                .metadata()
-                .readRecord(
-                        MetadataTable.CLUSTER,
-                        ClusterConfig.KEY,
-                        result -> result.ifPresentOrElse(
-                                records -> records.values().forEach(this::restoreLevel),
-                                () -> environment.loop().schedule(RETRY_NANOS, this::readConfig)));
-    }
-
-    /** A report that is merely late has an earlier version, so its write is refused. */
-    private void restoreLevel(Versioned<ClusterConfig> config) {
+    private Optional<ClusterConfig> raiseLevel(@Nullable Versioned<ClusterConfig> stored) {
         int level = Math.max(savedLevel, environment.getClusterLevel().getLevel());
-        if (config.value().featureLevel() >= level) {
-            return;
-        }
-        environment
-                .metadata()
-                .compareAndSet(
-                        MetadataTable.CLUSTER,
-                        ClusterConfig.KEY,
-                        config.version(),
-                        config.value().withFeatureLevel(level),
-                        outcome -> {
-                            if (outcome == MetadataStore.Outcome.APPLIED) {
-                                LOGGER.warn("Restored featureLevel={}, which the coordinators had lost", level);
-                            } else {
-                                environment.loop().schedule(RETRY_NANOS, this::readConfig);
-                            }
-                        });
+        return Optional.ofNullable(stored)
+                .map(Versioned::value)
+                .filter(config -> config.featureLevel() < level)
+                .map(config -> config.withFeatureLevel(level));
     }
 }

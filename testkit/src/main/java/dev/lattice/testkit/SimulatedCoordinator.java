@@ -6,12 +6,15 @@ import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -35,6 +38,7 @@ public final class SimulatedCoordinator {
     private final Map<MetadataTable<?>, Table<?>> tables = new LinkedHashMap<>();
     private boolean available = true;
     private boolean lateWritesEnabled;
+    private long recordAccessCount;
 
     public SimulatedCoordinator(Simulation simulation, SimulatedNetwork network) {
         this.simulation = simulation;
@@ -63,17 +67,36 @@ public final class SimulatedCoordinator {
     /** Writes a record at once and unconditionally, for test setup. */
     public <T> void putRecord(MetadataTable<T> table, String key, T value) {
         Table<T> state = getTable(table);
-        state.records.put(key, new Versioned<>(value, state.getVersion(key) + 1));
+        Versioned<T> previous = state.records.get(key);
+        state.records.put(key, new Versioned<>(value, previous == null ? 0 : previous.version() + 1));
         state.writeListeners.forEach(listener -> listener.accept(value));
         state.watches.removeIf(watch -> !watch.process.isAlive());
-        state.watches.forEach(watch -> watch.scheduleReport(key, sampleDelayNanos()));
+        state.watches.forEach(watch -> watch.handleChange(key));
     }
 
-    /** Returns {@code table} to earlier {@code records} and their versions. Only a watch with resets notices. */
+    /** Returns {@code table} to earlier {@code records} and their versions. */
     public <T> void rollBackTable(MetadataTable<T> table, Map<String, Versioned<T>> records) {
         getTable(table).records.clear();
         getTable(table).records.putAll(records);
         getTable(table).watches.forEach(Watch::handleRollback);
+    }
+
+    /** Returns an action that makes the coordinators lose every write from now on. Write listeners are not called. */
+    public Runnable takeSnapshot() {
+        List<Runnable> rollbacks =
+                tables.keySet().stream().map(this::takeTableSnapshot).toList();
+        Set<MetadataTable<?>> savedTables = Set.copyOf(tables.keySet());
+        return () -> {
+            rollbacks.forEach(Runnable::run);
+            tables.keySet().stream()
+                    .filter(table -> !savedTables.contains(table))
+                    .forEach(table -> rollBackTable(table, Map.of()));
+        };
+    }
+
+    /** Returns how many records the coordinators have read, reported or been asked to write. */
+    public long getRecordAccessCount() {
+        return recordAccessCount;
     }
 
     /** Returns the store as {@code process} sees it. */
@@ -81,18 +104,35 @@ public final class SimulatedCoordinator {
         return new MetadataStore() {
             @Override
             public <T> void readTable(MetadataTable<T> table, Consumer<Optional<Map<String, Versioned<T>>>> callback) {
+                recordAccessCount += getTable(table).records.size();
                 sendRequest(process, () -> Optional.of(getRecords(table)), Optional.empty(), callback);
             }
 
             @Override
+            public <T> void readRecord(
+                    MetadataTable<T> table, String key, Consumer<Optional<Map<String, Versioned<T>>>> callback) {
+                recordAccessCount++;
+                sendRequest(
+                        process,
+                        () -> Optional.of(Map.copyOf(getTable(table).records.subMap(key, true, key, true))),
+                        Optional.empty(),
+                        callback);
+            }
+
+            @Override
             public <T> void compareAndSet(
-                    MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
+                    MetadataTable<T> table,
+                    String key,
+                    @Nullable T expectedValue,
+                    T value,
+                    Consumer<Outcome> callback) {
+                recordAccessCount++;
                 if (lateWritesEnabled
                         && !canReach(process)
                         && simulation.getRandom().nextBoolean()) {
                     simulation.schedule(TIMEOUT_NANOS + simulation.getRandom().nextLong(MAX_LATE_WRITE_NANOS), () -> {
                         if (available) {
-                            applyCompareAndSet(table, key, expectedVersion, value);
+                            applyCompareAndSet(table, key, expectedValue, value);
                         }
                     });
                     process.schedule(TIMEOUT_NANOS, () -> callback.accept(Outcome.UNKNOWN));
@@ -100,7 +140,7 @@ public final class SimulatedCoordinator {
                 }
                 sendRequest(
                         process,
-                        () -> applyCompareAndSet(table, key, expectedVersion, value),
+                        () -> applyCompareAndSet(table, key, expectedValue, value),
                         Outcome.UNKNOWN,
                         outcome -> {
                             if (outcome == Outcome.APPLIED) {
@@ -112,7 +152,7 @@ public final class SimulatedCoordinator {
 
             @Override
             public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
-                addWatch(new Watch<>(process, getTable(table), listener, null));
+                watchTableWithResets(table, listener, key -> {});
             }
 
             @Override
@@ -128,8 +168,13 @@ public final class SimulatedCoordinator {
         };
     }
 
-    private <T> Outcome applyCompareAndSet(MetadataTable<T> table, String key, int expectedVersion, T value) {
-        if (getTable(table).getVersion(key) != expectedVersion) {
+    private <T> Runnable takeTableSnapshot(MetadataTable<T> table) {
+        Map<String, Versioned<T>> records = getRecords(table);
+        return () -> rollBackTable(table, records);
+    }
+
+    private <T> Outcome applyCompareAndSet(MetadataTable<T> table, String key, @Nullable T expectedValue, T value) {
+        if (!Objects.equals(getTable(table).getValue(key), expectedValue)) {
             return Outcome.CONFLICT;
         }
         putRecord(table, key, value);
@@ -140,7 +185,7 @@ public final class SimulatedCoordinator {
         for (Table<?> table : List.copyOf(tables.values())) {
             for (Watch<?> watch : List.copyOf(table.watches)) {
                 if (table != writtenTable && watch.process == process) {
-                    List.copyOf(table.records.keySet()).forEach(watch::reportChange);
+                    List.copyOf(watch.changedKeys).forEach(watch::reportChange);
                 }
             }
         }
@@ -185,9 +230,10 @@ public final class SimulatedCoordinator {
         final List<Watch<T>> watches = new ArrayList<>();
         final List<Consumer<T>> writeListeners = new ArrayList<>();
 
-        int getVersion(String key) {
+        @Nullable
+        T getValue(String key) {
             Versioned<T> record = records.get(key);
-            return record == null ? MetadataStore.ABSENT : record.version();
+            return record == null ? null : record.value();
         }
     }
 
@@ -195,14 +241,16 @@ public final class SimulatedCoordinator {
         private final SimulatedProcess process;
         private final Table<T> table;
         private final BiConsumer<String, Versioned<T>> listener;
-        private final Map<String, Integer> reportedVersions = new HashMap<>();
-        private final @Nullable Consumer<String> onReset;
+        private final Map<String, Versioned<T>> reportedRecords = new HashMap<>();
+        private final Set<String> changedKeys = new TreeSet<>();
+        private final Set<String> resetKeys = new HashSet<>();
+        private final Consumer<String> onReset;
 
         Watch(
                 SimulatedProcess process,
                 Table<T> table,
                 BiConsumer<String, Versioned<T>> listener,
-                @Nullable Consumer<String> onReset) {
+                Consumer<String> onReset) {
             this.onReset = onReset;
             this.process = process;
             this.table = table;
@@ -212,22 +260,27 @@ public final class SimulatedCoordinator {
         void register() {
             table.watches.remove(this);
             table.watches.add(this);
-            table.records.keySet().forEach(key -> scheduleReport(key, sampleDelayNanos()));
+            table.records.keySet().forEach(this::handleChange);
+        }
+
+        void handleChange(String key) {
+            changedKeys.add(key);
+            scheduleReport(key, sampleDelayNanos());
         }
 
         void handleRollback() {
-            if (onReset != null) {
-                List<String> keys = reportedVersions.keySet().stream().sorted().toList();
-                reportedVersions.clear();
-                process.execute(() -> keys.forEach(onReset));
-            }
+            var keys = new TreeSet<>(reportedRecords.keySet());
+            keys.removeIf(this::isReported);
+            resetKeys.addAll(keys);
+            keys.addAll(table.records.keySet());
+            keys.forEach(this::handleChange);
         }
 
         Runnable takeSnapshot() {
-            var savedVersions = Map.copyOf(reportedVersions);
+            var savedRecords = Map.copyOf(reportedRecords);
             return () -> {
-                reportedVersions.clear();
-                reportedVersions.putAll(savedVersions);
+                reportedRecords.clear();
+                reportedRecords.putAll(savedRecords);
                 register();
             };
         }
@@ -243,15 +296,24 @@ public final class SimulatedCoordinator {
         }
 
         void reportChange(String key) {
-            if (!isReported(key)) {
-                Versioned<T> record = Objects.requireNonNull(table.records.get(key));
-                reportedVersions.put(key, record.version());
+            changedKeys.remove(key);
+            boolean isReset = resetKeys.remove(key);
+            if (isReported(key)) {
+                return;
+            }
+            recordAccessCount++;
+            Versioned<T> record = table.records.get(key);
+            reportedRecords.compute(key, (unused, previous) -> record);
+            if (isReset) {
+                onReset.accept(key);
+            }
+            if (record != null) {
                 listener.accept(key, record);
             }
         }
 
         private boolean isReported(String key) {
-            return table.getVersion(key) <= reportedVersions.getOrDefault(key, MetadataStore.ABSENT);
+            return Objects.equals(table.records.get(key), reportedRecords.get(key));
         }
     }
 }

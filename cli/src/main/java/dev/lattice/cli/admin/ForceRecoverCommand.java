@@ -1,12 +1,13 @@
 package dev.lattice.cli.admin;
 
-import dev.lattice.cli.admin.ShardRecoveryPlanner.Recovery;
 import dev.lattice.coordination.NodeView;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.coordination.zookeeper.EnsembleAdmin.RecoveryPlan;
+import dev.lattice.coordination.zookeeper.ShardRecoveryPlanner;
+import dev.lattice.coordination.zookeeper.ShardRecoveryPlanner.Recovery;
 import dev.lattice.protocol.cluster.MetadataTable;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,17 +45,24 @@ final class ForceRecoverCommand implements Callable<Integer> {
             description = "The coordinators whose data is gone.")
     private List<String> lostCoordinators = new ArrayList<>();
 
+    @Option(
+            names = "--lost-writes",
+            description = "The coordinators have lost their latest writes, as after a resume from a snapshot. "
+                    + "Continues each unserved shard from its newest log.")
+    private boolean hasLostWrites;
+
     @Option(names = "--confirm", description = "Performs the recovery.")
     private boolean confirmed;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (lostSequencers.isEmpty() == lostCoordinators.isEmpty()) {
+        boolean recoversShards = hasLostWrites || !lostSequencers.isEmpty();
+        if (recoversShards != lostCoordinators.isEmpty()) {
             throw new IllegalArgumentException(
-                    "Give either --lost-sequencers or --lost-coordinators. If both are lost, recover the coordinators first.");
+                    "Give either --lost-sequencers or --lost-coordinators. --lost-writes can replace or accompany the first. If both are lost, recover the coordinators first.");
         }
         Ensemble ensemble = clusterOptions.loadEnsemble();
-        return lostSequencers.isEmpty() ? recoverCoordinators(ensemble) : recoverShards(ensemble);
+        return recoversShards ? recoverShards(ensemble) : recoverCoordinators(ensemble);
     }
 
     private int recoverCoordinators(Ensemble ensemble) throws InterruptedException {
@@ -100,7 +108,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
         Thread.sleep(NodeView.SILENCE_TIMEOUT.toMillis());
         try (var admin = new ClusterAdmin(ensemble)) {
             for (int count = 0; count < MAX_OBSERVATION_COUNT; count++) {
-                writeRecoveries(admin, observeShards(admin).planRecoveries(List.of()));
+                writeRecoveries(admin, observeShards(admin).planRecoveries(List.of(), false));
                 if (!hasSuspendedShards(ensemble)) {
                     System.out.println("The coordinators have a quorum. Now restart each sequencer in turn.");
                     return 0;
@@ -126,7 +134,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
         for (Recovery recovery : recoveries) {
             int shard = recovery.record().shard();
             if (!admin.replaceRecord(
-                    MetadataTable.SHARDS, Integer.toString(shard), recovery.expectedVersion(), recovery.record())) {
+                    MetadataTable.SHARDS, Integer.toString(shard), recovery.expectedRecord(), recovery.record())) {
                 failedShards.add(shard);
             }
         }
@@ -137,12 +145,12 @@ final class ForceRecoverCommand implements Callable<Integer> {
         try (var admin = new ClusterAdmin(ensemble)) {
             admin.readConfig();
             ShardRecoveryPlanner planner = observeShards(admin);
-            if (planner.planRecoveries(lostSequencers).size()
+            if (planner.planRecoveries(lostSequencers, hasLostWrites).size()
                     < planner.listUnservedShards().size()) {
                 // A failure or a start just before the command shows completely only in the second observation.
                 planner = observeShards(admin);
             }
-            List<Recovery> recoveries = planner.planRecoveries(lostSequencers);
+            List<Recovery> recoveries = planner.planRecoveries(lostSequencers, hasLostWrites);
             List<Integer> shards = recoveries.stream()
                     .map(recovery -> recovery.record().shard())
                     .toList();
@@ -154,12 +162,12 @@ final class ForceRecoverCommand implements Callable<Integer> {
                                 + ") stay so: they are being repaired, wait for other nodes, or have no replica left and need a backup.");
             }
             if (recoveries.isEmpty()) {
-                throw new AdminException("No shard can be recovered by giving up on " + lostSequencers);
+                throw new AdminException("No shard can be recovered by giving up on " + describeLosses());
             }
             System.out.println(shards.size() + " shards (" + ClusterStatus.formatShards(shards)
                     + ") will continue from their surviving replicas.");
             System.out.println(
-                    "Saved edits that only " + lostSequencers + " held will be lost, and their numbers reused."
+                    "Saved edits that only " + describeLosses() + " held will be lost, and their numbers reused."
                             + " These are the last edits before the failure, or all edits since a survivor fell behind.");
             System.out.println("Clients of these shards will get generation_mismatch, and keep their text.");
             if (!checkConfirmation()) {
@@ -173,6 +181,10 @@ final class ForceRecoverCommand implements Callable<Integer> {
         }
         System.out.println("Recovery has started. Follow it with 'lattice admin status', then replace the lost nodes.");
         return 0;
+    }
+
+    private String describeLosses() {
+        return hasLostWrites ? "the sequencers that are down" : lostSequencers.toString();
     }
 
     private boolean checkConfirmation() {

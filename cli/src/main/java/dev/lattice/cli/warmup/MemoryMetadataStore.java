@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's view of {@code tables}, which replace the coordinators of a {@link WarmupCluster}. */
 record MemoryMetadataStore(Tables tables, EventLoop loop) implements MetadataStore {
@@ -39,13 +41,13 @@ record MemoryMetadataStore(Tables tables, EventLoop loop) implements MetadataSto
 
     @Override
     public <T> void compareAndSet(
-            MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
+            MetadataTable<T> table, String key, @Nullable T expectedValue, T value, Consumer<Outcome> callback) {
         synchronized (tables) {
             Table<T> state = tables.getTable(table);
             Versioned<T> previous = state.records.get(key);
-            boolean matches = expectedVersion == (previous == null ? ABSENT : previous.version());
+            boolean matches = Objects.equals(expectedValue, previous == null ? null : previous.value());
             if (matches) {
-                var record = new Versioned<>(value, expectedVersion + 1);
+                var record = new Versioned<>(value, previous == null ? 0 : previous.version() + 1);
                 state.records.put(key, record);
                 state.watches.forEach(watch -> watch.accept(key, record));
             }

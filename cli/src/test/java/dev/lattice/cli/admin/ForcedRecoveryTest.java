@@ -11,9 +11,11 @@ import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.disk.FileOperations;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,6 +98,44 @@ class ForcedRecoveryTest {
                 }
             }
             assertThat(cluster.readText("deal")).isEqualTo("+++saved kept\n");
+        }
+    }
+
+    @Test
+    void runningSequencersServeAgainAfterCoordinatorHasLostFailovers(@TempDir Path directory) throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 1)) {
+            LocalCluster nodes = cluster.getCluster();
+            cluster.createDocument("deal", "{\"text\":\"kept\"}");
+            Path database = Path.of(nodes.getNode("coordinator-1").dataDir());
+            Path snapshot = directory.resolve("snapshot");
+            nodes.stopNode("coordinator-1");
+            FileUtils.copyDirectory(database.toFile(), snapshot.toFile());
+            cluster.startNodes("coordinator-1");
+            try (var editor = new TestEditor(nodes.getGatewayUrls(), cluster.createEditorToken("ann"), "deal")) {
+                restartSequencers(cluster);
+                editor.prependText("saved ");
+            }
+            nodes.stopNode("coordinator-1");
+            FileOperations.deleteTree(database);
+            Files.move(snapshot, database);
+            cluster.startNodes("coordinator-1");
+            String owner = cluster.sendRequest("GET", "deal/placement", "")
+                    .body()
+                    .path("owner")
+                    .asText();
+            nodes.killNode(owner);
+            startSurvivor(nodes, owner);
+
+            cluster.runAdmin("force-recover", "--lost-writes", "--confirm").assertSuccess("Recovery has started");
+
+            assertThat(cluster.readText("deal")).isEqualTo("saved kept\n");
+        }
+    }
+
+    private static void restartSequencers(TestCluster cluster) throws Exception {
+        for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+            cluster.getCluster().stopNode(nodeId);
+            cluster.startNodes(nodeId);
         }
     }
 

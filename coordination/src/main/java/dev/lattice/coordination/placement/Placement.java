@@ -135,7 +135,7 @@ public final class Placement {
     private void writePlan(ShardPlan plan) {
         String key = Integer.toString(plan.shard());
         Versioned<ShardPlan> current = Objects.requireNonNull(plans.get(key));
-        store.compareAndSet(MetadataTable.PLANS, key, current.version(), plan, outcome -> {
+        store.compareAndSet(MetadataTable.PLANS, key, current.value(), plan, outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
                 planChanges.increment();
                 LOGGER.info("Changed {} to {}", current.value(), plan);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Calls a {@link MetadataStore} from a thread other than its event loop, and waits for the result. */
 record BlockingMetadataStore(MetadataStore store, EventLoop loop) {
@@ -16,8 +17,8 @@ record BlockingMetadataStore(MetadataStore store, EventLoop loop) {
         return awaitCallback(callback -> store.readTable(table, callback));
     }
 
-    <T> Outcome compareAndSet(MetadataTable<T> table, String key, int expectedVersion, T value) {
-        return awaitCallback(callback -> store.compareAndSet(table, key, expectedVersion, value, callback));
+    <T> Outcome compareAndSet(MetadataTable<T> table, String key, @Nullable T expectedValue, T value) {
+        return awaitCallback(callback -> store.compareAndSet(table, key, expectedValue, value, callback));
     }
 
     /** Runs {@code operation} on the event loop, and returns the value that it passes to its callback. */

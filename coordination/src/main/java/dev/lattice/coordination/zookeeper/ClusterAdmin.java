@@ -11,7 +11,6 @@ import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.RevocationWriter;
@@ -25,6 +24,10 @@ import java.util.Optional;
 /** An operator's blocking access to the cluster's records. Failures are {@link AdminException}s. */
 public final class ClusterAdmin implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A restore stores thousands of revocations in turn, and would have to start again after one failure. */
+    private static final Duration REVOCATION_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration MARKING_TIMEOUT = Duration.ofMinutes(2);
 
     private final Ensemble ensemble;
@@ -64,8 +67,7 @@ public final class ClusterAdmin implements AutoCloseable {
     public void createResumeKey(ResumeKeyRecord record) {
         if (Feature.RESUME_KEY.isEnabledAt(readConfig().featureLevel())) {
             var deadline = new Deadline(REQUEST_TIMEOUT);
-            while (blockingStore.compareAndSet(
-                            MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, MetadataStore.ABSENT, record)
+            while (blockingStore.compareAndSet(MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, null, record)
                     == Outcome.UNKNOWN) {
                 deadline.pauseOrFail("cannot write the resume key");
             }
@@ -103,7 +105,7 @@ public final class ClusterAdmin implements AutoCloseable {
                     || blockingStore.compareAndSet(
                                     MetadataTable.CLUSTER,
                                     ClusterConfig.KEY,
-                                    stored.version(),
+                                    stored.value(),
                                     stored.value().withFeatureLevel(level))
                             == Outcome.APPLIED) {
                 return;
@@ -123,22 +125,22 @@ public final class ClusterAdmin implements AutoCloseable {
         var deadline = new Deadline(REQUEST_TIMEOUT);
         while (true) {
             Versioned<T> current = readTable(table).get(key);
-            int expectedVersion = current == null ? MetadataStore.ABSENT : current.version();
-            if (blockingStore.compareAndSet(table, key, expectedVersion, value) == Outcome.APPLIED) {
+            if (blockingStore.compareAndSet(table, key, current == null ? null : current.value(), value)
+                    == Outcome.APPLIED) {
                 return;
             }
             deadline.pauseOrFail("cannot write key=" + key + " of table=" + table.name());
         }
     }
 
-    /** Writes a record if it is still at {@code expectedVersion}, and returns whether that is known to have applied. */
-    public <T> boolean replaceRecord(MetadataTable<T> table, String key, int expectedVersion, T value) {
-        return blockingStore.compareAndSet(table, key, expectedVersion, value) == Outcome.APPLIED;
+    /** Writes a record if it still equals {@code expectedValue}, and returns whether that is known to have applied. */
+    public <T> boolean replaceRecord(MetadataTable<T> table, String key, T expectedValue, T value) {
+        return blockingStore.compareAndSet(table, key, expectedValue, value) == Outcome.APPLIED;
     }
 
     /** Writes a record unless {@code key} has one, and returns the record that it then has. */
     public <T> T putRecordIfAbsent(MetadataTable<T> table, String key, T value) {
-        blockingStore.compareAndSet(table, key, MetadataStore.ABSENT, value);
+        blockingStore.compareAndSet(table, key, null, value);
         Versioned<T> stored = readTable(table).get(key);
         if (stored == null) {
             throw new AdminException("Cannot write key=" + key + " of table=" + table.name());
@@ -168,10 +170,17 @@ public final class ClusterAdmin implements AutoCloseable {
 
     /** Stores {@code revocation} within the quota of its requester. */
     public void storeRevocation(StoredRevocation revocation) {
-        DocumentResponse response = blockingStore.awaitCallback(
-                callback -> new RevocationWriter(loop, store).storeRevocation(revocation, callback));
-        if (response instanceof Failure failure) {
-            throw new AdminException(failure.message());
+        var deadline = new Deadline(REVOCATION_TIMEOUT);
+        while (true) {
+            DocumentResponse response = blockingStore.awaitCallback(
+                    callback -> new RevocationWriter(loop, store).storeRevocation(revocation, callback));
+            if (!(response instanceof Failure failure)) {
+                return;
+            }
+            if (!failure.equals(RevocationWriter.NO_ANSWER)) {
+                throw new AdminException(failure.message());
+            }
+            deadline.pauseOrFail(failure.message());
         }
     }
 
@@ -186,7 +195,7 @@ public final class ClusterAdmin implements AutoCloseable {
         return blockingStore.compareAndSet(
                 MetadataTable.SHARDS,
                 Integer.toString(record.shard()),
-                stored.version(),
+                stored.value(),
                 record.withNewGeneration(record.epoch() + 1));
     }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.zookeeper.common.PathUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -63,15 +64,20 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     @Override
     public <T> void compareAndSet(
-            MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
+            MetadataTable<T> table, String key, @Nullable T expectedValue, T value, Consumer<Outcome> callback) {
         if (key.isEmpty() || key.contains("/")) {
             throw new IllegalArgumentException("key='" + key + "' must be non-empty and contain no slash");
         }
         PathUtils.validatePath("/" + key);
         byte[] json = Json.encodeValue(value);
+        Predicate<byte[]> isExpected =
+                stored -> Json.decodeValue(stored, table.recordType()).equals(expectedValue);
         submitRequest(new Request<Outcome>(
-                session -> session.compareAndSet(table.name(), key, expectedVersion, json)
-                        .thenCompose(outcome -> session.awaitReports().thenApply(unused -> outcome)),
+                session -> (expectedValue == null
+                                ? session.createRecord(table.name(), key, json)
+                                : session.replaceRecord(table.name(), key, isExpected, json))
+                        .thenCompose(outcome ->
+                                session.getPendingReports().awaitReports().thenApply(unused -> outcome)),
                 // A repeated write would report CONFLICT after its own success.
                 /* idempotent= */ false,
                 result -> callback.accept(result.orElse(Outcome.UNKNOWN))));
@@ -79,7 +85,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     @Override
     public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
-        addWatch(new Watch<>(table, listener, null));
+        watchTableWithResets(table, listener, key -> {});
     }
 
     @Override
@@ -221,11 +227,13 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private final class Watch<T> {
         private final MetadataTable<T> table;
         private final BiConsumer<String, Versioned<T>> listener;
-        private final @Nullable Consumer<String> onReset;
+        private final Consumer<String> onReset;
         /** Confined to the event loop. */
         private final ReportedRecords reported = new ReportedRecords();
 
-        Watch(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, @Nullable Consumer<String> onReset) {
+        private int sessionCount;
+
+        Watch(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Consumer<String> onReset) {
             this.onReset = onReset;
             this.table = table;
             this.listener = listener;
@@ -233,21 +241,23 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
         /** Watches before it reads, so that no change falls between the two. */
         void registerWith(ZooKeeperSession session) {
+            int sessionNumber = ++sessionCount;
+            Consumer<String> reportKey = key -> reportRead(
+                    session, session.readRecord(table.name(), key), records -> reportRecords(sessionNumber, records));
             reportRead(
                     session,
-                    session.watchKeys(
-                                    table.name(),
-                                    key -> reportRead(
-                                            session, session.readRecord(table.name(), key), this::reportNewer))
-                            .thenCompose(unused -> session.readRecords(table.name())),
-                    this::reportTable);
+                    session.watchKeys(table.name(), reportKey).thenCompose(unused -> session.readRecords(table.name())),
+                    records -> {
+                        reported.removeAbsent(sessionNumber, records.keySet()).forEach(onReset);
+                        reportRecords(sessionNumber, records);
+                    });
         }
 
         private void reportRead(
                 ZooKeeperSession session,
                 CompletableFuture<Map<String, Versioned<byte[]>>> read,
                 Consumer<Map<String, Versioned<byte[]>>> reporter) {
-            session.addPendingReport(bindCluster(table, read).whenComplete((records, failure) -> {
+            session.getPendingReports().addReport(bindCluster(table, read).whenComplete((records, failure) -> {
                 if (failure == null) {
                     loop.execute(() -> reporter.accept(records));
                 } else {
@@ -256,15 +266,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             }));
         }
 
-        private void reportTable(Map<String, Versioned<byte[]>> records) {
-            if (onReset != null) {
-                reported.removeChanged(records).forEach(onReset);
-            }
-            reportNewer(records);
-        }
-
-        private void reportNewer(Map<String, Versioned<byte[]>> records) {
-            decodeRecords(table, reported.takeNewer(records)).forEach(listener);
+        private void reportRecords(int sessionNumber, Map<String, Versioned<byte[]>> records) {
+            decodeRecords(table, reported.takeChanged(sessionNumber, records, onReset))
+                    .forEach(listener);
         }
     }
 }

@@ -1,17 +1,20 @@
 package dev.lattice.coordination.zookeeper;
 
-import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -23,6 +26,8 @@ import org.apache.zookeeper.Watcher.Event.EventType;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.apache.zookeeper.client.StaticHostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
 
 /**
@@ -41,12 +46,24 @@ final class ZooKeeperSession {
     private final MemberAddress member;
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
     private final Set<String> createdTables = ConcurrentHashMap.newKeySet();
-    private final Map<Object, CompletableFuture<?>> pendingReports = new ConcurrentHashMap<>();
+    private final PendingReports pendingReports = new PendingReports();
+
+    /** By path. The next write of such a record needs no read, which would add a round trip to each witnessed commit. */
+    private final Map<String, Versioned<byte[]>> writtenRecords = new ConcurrentHashMap<>();
+
     private final ZooKeeper client;
 
     ZooKeeperSession(MemberAddress member, ZKClientConfig config) throws IOException {
         this.member = member;
-        client = new ZooKeeper(member.toString(), TIMEOUT_MILLIS, this::handleStateEvent, config);
+        var hostProvider = new SingleConnectionHostProvider(
+                new StaticHostProvider(new ConnectStringParser(member.toString()).getServerAddresses()));
+        client = new ZooKeeper(
+                member.toString(),
+                TIMEOUT_MILLIS,
+                this::handleStateEvent,
+                /* canBeReadOnly= */ false,
+                hostProvider,
+                config);
     }
 
     MemberAddress getMember() {
@@ -118,23 +135,34 @@ final class ZooKeeperSession {
         return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)).thenApply(unused -> records);
     }
 
-    CompletableFuture<Outcome> compareAndSet(String table, String key, int expectedVersion, byte[] value) {
-        var outcome = new CompletableFuture<Outcome>();
-        if (expectedVersion != MetadataStore.ABSENT) {
-            client.setData(
-                    getPath(table, key),
-                    value,
-                    expectedVersion,
-                    (code, path, context, stat) -> completeWrite(outcome, code),
-                    null);
-            return outcome;
+    /** Writes {@code value} if the record exists and {@code isExpected}. The write names the version that this session saw. */
+    CompletableFuture<Outcome> replaceRecord(String table, String key, Predicate<byte[]> isExpected, byte[] value) {
+        Function<Versioned<byte[]>, CompletableFuture<Outcome>> write =
+                stored -> writeVersion(getPath(table, key), stored.version(), value);
+        Supplier<CompletableFuture<Optional<Versioned<byte[]>>>> readExpected = () -> readRecord(table, key)
+                .thenApply(records ->
+                        Optional.ofNullable(records.get(key)).filter(stored -> isExpected.test(stored.value())));
+        Versioned<byte[]> written = writtenRecords.remove(getPath(table, key));
+        if (written != null && isExpected.test(written.value())) {
+            return write.apply(written);
         }
+        return readExpected
+                .get()
+                // The member may lag the leader, so a difference counts only after a barrier.
+                .thenCompose(stored -> stored.isPresent()
+                        ? CompletableFuture.completedFuture(stored)
+                        : writeBarrier().thenCompose(unused -> readExpected.get()))
+                .thenCompose(stored -> stored.map(write).orElse(CompletableFuture.completedFuture(Outcome.CONFLICT)));
+    }
+
+    CompletableFuture<Outcome> createRecord(String table, String key, byte[] value) {
+        var outcome = new CompletableFuture<Outcome>();
         if (createdTables.add(table)) {
             // A session's requests apply in order, so the record's creation need not wait for this one.
             createNode("/" + table, new byte[0], new CompletableFuture<>());
         }
         createNode(getPath(table, key), value, outcome);
-        return outcome;
+        return rememberWrite(getPath(table, key), new Versioned<>(value, 0), outcome);
     }
 
     /** Passes the key of each record that is created or changed from now on to {@code listener}. */
@@ -154,16 +182,8 @@ final class ZooKeeperSession {
         return registration;
     }
 
-    /** Adds the report of a watch to {@link #awaitReports}. A failed one stays, because its change was not reported. */
-    void addPendingReport(CompletableFuture<?> report) {
-        var key = new Object();
-        pendingReports.put(key, report);
-        report.thenRun(() -> pendingReports.remove(key));
-    }
-
-    /** ZooKeeper delivers a watch's event before the result of any later write, but the record is read only then. */
-    CompletableFuture<Void> awaitReports() {
-        return CompletableFuture.allOf(pendingReports.values().toArray(CompletableFuture[]::new));
+    PendingReports getPendingReports() {
+        return pendingReports;
     }
 
     /** Ends the session on a thread of its own, because closing waits for the member, which may be unresponsive. */
@@ -185,6 +205,22 @@ final class ZooKeeperSession {
         if (event.getState() != KeeperState.SyncConnected) {
             disconnection.complete(null);
         }
+    }
+
+    private CompletableFuture<Outcome> writeVersion(String nodePath, int expectedVersion, byte[] value) {
+        var outcome = new CompletableFuture<Outcome>();
+        client.setData(
+                nodePath, value, expectedVersion, (code, path, context, stat) -> completeWrite(outcome, code), null);
+        return rememberWrite(nodePath, new Versioned<>(value, expectedVersion + 1), outcome);
+    }
+
+    private CompletableFuture<Outcome> rememberWrite(
+            String nodePath, Versioned<byte[]> record, CompletableFuture<Outcome> outcome) {
+        return outcome.whenComplete((result, failure) -> {
+            if (result == Outcome.APPLIED) {
+                writtenRecords.put(nodePath, record);
+            }
+        });
     }
 
     private void createNode(String nodePath, byte[] value, CompletableFuture<Outcome> outcome) {

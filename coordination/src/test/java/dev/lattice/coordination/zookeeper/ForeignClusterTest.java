@@ -42,7 +42,7 @@ class ForeignClusterTest {
             assertThat(earlierStore.readTable(MetadataTable.NODES)).isEmpty();
             writeClusterId(ensemble, 2);
             var node = new NodeRecord("earlier", "127.0.0.1:1", "a", 1, -1);
-            assertThat(earlierStore.compareAndSet(MetadataTable.NODES, "earlier", MetadataStore.ABSENT, node))
+            assertThat(earlierStore.compareAndSet(MetadataTable.NODES, "earlier", null, node))
                     .isEqualTo(MetadataStore.Outcome.UNKNOWN);
             assertThat(ensemble.readNodeIds(0)).isEmpty();
         }

@@ -3,10 +3,13 @@ package dev.lattice.coordination.zookeeper;
 import dev.lattice.coordination.placement.PlacementSettings;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.PortRange;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Real coordinators on free loopback ports, all in the test's process. */
@@ -91,6 +95,25 @@ final class TestEnsemble implements AutoCloseable {
         for (int index : indexes) {
             Objects.requireNonNull(nodes.remove(index)).close();
         }
+    }
+
+    /** Restarts a member, and returns an action that restarts it with the disk that it has now. */
+    Runnable takeSnapshot(int index) {
+        Path snapshot = directory.resolve("snapshot-" + index);
+        restartWithCopy(index, getDataDirectory(index), snapshot);
+        return () -> restartWithCopy(index, snapshot, getDataDirectory(index));
+    }
+
+    private void restartWithCopy(int index, Path source, Path target) {
+        stopMembers(index);
+        try {
+            FileOperations.deleteTree(target);
+            FileUtils.copyDirectory(source.toFile(), target.toFile());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        startMembers(index);
+        waitUntilReady();
     }
 
     void waitUntilReady() {

@@ -1,7 +1,6 @@
 package dev.lattice.coordination.zookeeper;
 
 import static dev.lattice.protocol.cluster.MetadataTable.SHARDS;
-import static dev.lattice.runtime.MetadataStore.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,14 +11,19 @@ import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+import org.apache.zookeeper.client.StaticHostProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,21 +32,22 @@ class ZooKeeperMetadataStoreTest {
     Path directory;
 
     @Test
-    void appliesWriteOnlyAtExpectedVersion() {
+    void appliesWriteOnlyToExpectedValue() {
         try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
             BlockingMetadataStore store = ensemble.openStore();
             assertThat(store.readTable(SHARDS)).contains(Map.of());
 
-            assertThat(store.compareAndSet(SHARDS, "0", 0, createRecord(1))).isEqualTo(Outcome.CONFLICT);
-            assertThat(store.compareAndSet(SHARDS, "0", ABSENT, createRecord(2)))
-                    .isEqualTo(Outcome.APPLIED);
-            assertThat(store.compareAndSet(SHARDS, "0", ABSENT, createRecord(3)))
+            assertThat(store.compareAndSet(SHARDS, "0", createRecord(0), createRecord(1)))
                     .isEqualTo(Outcome.CONFLICT);
-            assertThat(store.compareAndSet(SHARDS, "0", 0, createRecord(4))).isEqualTo(Outcome.APPLIED);
-            assertThat(store.compareAndSet(SHARDS, "0", 0, createRecord(5))).isEqualTo(Outcome.CONFLICT);
+            assertThat(store.compareAndSet(SHARDS, "0", null, createRecord(2))).isEqualTo(Outcome.APPLIED);
+            assertThat(store.compareAndSet(SHARDS, "0", null, createRecord(3))).isEqualTo(Outcome.CONFLICT);
+            assertThat(store.compareAndSet(SHARDS, "0", createRecord(2), createRecord(4)))
+                    .isEqualTo(Outcome.APPLIED);
+            assertThat(store.compareAndSet(SHARDS, "0", createRecord(2), createRecord(5)))
+                    .isEqualTo(Outcome.CONFLICT);
 
             assertThat(store.readTable(SHARDS)).contains(Map.of("0", new Versioned<>(createRecord(4), 1)));
-            assertThatThrownBy(() -> store.compareAndSet(SHARDS, "a/b", ABSENT, createRecord(1)))
+            assertThatThrownBy(() -> store.compareAndSet(SHARDS, "a/b", null, createRecord(1)))
                     .hasMessageContaining("key='a/b'");
         }
     }
@@ -51,7 +56,7 @@ class ZooKeeperMetadataStoreTest {
     void reportsEarlierWriteToWatchBeforeOutcomeOfLaterOne() {
         try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
             BlockingMetadataStore store = ensemble.openStore();
-            var reportedVersion = new AtomicInteger(ABSENT);
+            var reportedVersion = new AtomicInteger(-1);
             store.loop()
                     .execute(() ->
                             store.store().watchTable(SHARDS, (key, record) -> reportedVersion.set(record.version())));
@@ -59,15 +64,15 @@ class ZooKeeperMetadataStoreTest {
             var otherTable = new MetadataTable<>("other", ShardRecord.class);
 
             for (int version = 0; version < 50; version++) {
-                int previousVersion = version - 1;
+                ShardRecord previousRecord = version == 0 ? null : createRecord(1);
                 var versionAtOutcome = new CompletableFuture<Integer>();
                 store.loop().execute(() -> {
-                    store.store().compareAndSet(SHARDS, "0", previousVersion, createRecord(1), outcome -> {});
+                    store.store().compareAndSet(SHARDS, "0", previousRecord, createRecord(1), outcome -> {});
                     store.store()
                             .compareAndSet(
                                     otherTable,
                                     "0",
-                                    previousVersion,
+                                    previousRecord,
                                     createRecord(1),
                                     outcome -> versionAtOutcome.complete(
                                             outcome == Outcome.APPLIED ? reportedVersion.get() : Integer.MAX_VALUE));
@@ -101,8 +106,7 @@ class ZooKeeperMetadataStoreTest {
             assertThat(reportedEpochs).isSorted().startsWith(1L, 2L, 3L);
 
             ensemble.stopMembers((leader + 1) % 3);
-            assertThat(store.compareAndSet(SHARDS, "1", ABSENT, createRecord(1)))
-                    .isEqualTo(Outcome.UNKNOWN);
+            assertThat(store.compareAndSet(SHARDS, "1", null, createRecord(1))).isEqualTo(Outcome.UNKNOWN);
             assertThat(store.readTable(SHARDS)).isEmpty();
         }
     }
@@ -127,7 +131,7 @@ class ZooKeeperMetadataStoreTest {
             ensemble.stopMembers(0);
             ensemble.startMembers(0);
             TestEnsemble.waitUntil(
-                    () -> store.compareAndSet(MetadataTable.REVOCATIONS, "1", ABSENT, bucket) != Outcome.UNKNOWN,
+                    () -> store.compareAndSet(MetadataTable.REVOCATIONS, "1", null, bucket) != Outcome.UNKNOWN,
                     "the store has a new session");
             TestEnsemble.waitUntil(() -> events.contains("report 1"), "the new bucket is reported");
             // Pending reports precede the result of a later read.
@@ -135,6 +139,69 @@ class ZooKeeperMetadataStoreTest {
 
             assertThat(events).containsExactly("report 0", "report 1");
         }
+    }
+
+    @Test
+    void refusesWriteAndReportsRecordsAfterVersionIsReused() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum();
+                var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+            BlockingMetadataStore store = ensemble.openStore();
+            Map<String, Long> reportedEpochs = new ConcurrentHashMap<>();
+            store.loop()
+                    .execute(() -> store.store()
+                            .watchTable(
+                                    SHARDS,
+                                    (key, record) -> reportedEpochs.put(
+                                            key, record.value().epoch())));
+            admin.putRecord(SHARDS, "reused", createRecord(1));
+            admin.putRecord(SHARDS, "older", createRecord(1));
+            Runnable rollBack = ensemble.takeSnapshot(0);
+            admin.putRecord(SHARDS, "older", createRecord(2));
+            TestEnsemble.waitUntil(
+                    () -> store.compareAndSet(SHARDS, "reused", createRecord(1), createRecord(2)) != Outcome.UNKNOWN,
+                    "the store has a session");
+            TestEnsemble.waitUntil(
+                    () -> reportedEpochs.equals(Map.of("reused", 2L, "older", 2L)), "the writes are reported");
+
+            rollBack.run();
+            assertThat(admin.readTable(SHARDS)).containsEntry("reused", new Versioned<>(createRecord(1), 0));
+            admin.putRecord(SHARDS, "reused", createRecord(3));
+
+            TestEnsemble.waitUntil(
+                    () -> store.compareAndSet(SHARDS, "reused", createRecord(2), createRecord(4)) != Outcome.UNKNOWN,
+                    "the store has a new session");
+            assertThat(admin.readTable(SHARDS)).containsEntry("reused", new Versioned<>(createRecord(3), 1));
+            TestEnsemble.waitUntil(
+                    () -> reportedEpochs.equals(Map.of("reused", 3L, "older", 1L)), "the current records are reported");
+        }
+    }
+
+    @Test
+    void repeatsRevocationWhoseReadHasTimedOut() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum();
+                var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+            ensemble.stopMembers(0);
+            var stored = CompletableFuture.runAsync(
+                    () -> admin.storeRevocation(new StoredRevocation("ann", "deal", 5, "dan")));
+            // This read starts later than the first one of the revocation, and has the same timeout.
+            assertThat(ensemble.openStore().readTable(SHARDS)).isEmpty();
+            ensemble.startMembers(0);
+
+            stored.join();
+
+            assertThat(admin.readTable(MetadataTable.REVOCATIONS)).hasSize(1);
+        }
+    }
+
+    @Test
+    void sessionNeverReconnects() {
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+        var provider = new SingleConnectionHostProvider(new StaticHostProvider(List.of(address)));
+        assertThat(provider.next(0).isUnresolved()).isFalse();
+
+        provider.onConnected();
+
+        assertThat(provider.next(0).isUnresolved()).isTrue();
     }
 
     @Test
@@ -166,11 +233,29 @@ class ZooKeeperMetadataStoreTest {
             BlockingMetadataStore store = ensemble.openStore();
             var record = new RestoreRecord("x".repeat(100_000), false);
             for (int index = 0; index < 20; index++) {
-                assertThat(store.compareAndSet(MetadataTable.RESTORES, "key-" + index, ABSENT, record))
+                assertThat(store.compareAndSet(MetadataTable.RESTORES, "key-" + index, null, record))
                         .isEqualTo(Outcome.APPLIED);
             }
 
             assertThat(store.readTable(MetadataTable.RESTORES).map(Map::size)).contains(20);
+        }
+    }
+
+    @Test
+    void boundsDatabaseDirectoryWhileOneRecordIsRewritten() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum();
+                var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+            for (int index = 0; index < 300; index++) {
+                admin.putRecord(MetadataTable.RESTORES, "key", new RestoreRecord(index + "x".repeat(512 << 10), false));
+            }
+            ensemble.stopMembers(0);
+
+            assertThat(FileUtils.sizeOfDirectory(directory.toFile())).isLessThan(80L << 20);
+            ensemble.startMembers(0);
+            ensemble.waitUntilReady();
+            assertThat(admin.readTable(MetadataTable.RESTORES).values())
+                    .extracting(Versioned::value)
+                    .containsExactly(new RestoreRecord(299 + "x".repeat(512 << 10), false));
         }
     }
 
@@ -180,8 +265,8 @@ class ZooKeeperMetadataStoreTest {
             BlockingMetadataStore store = ensemble.openStore();
             assertThat(readRecord(store, "0")).contains(Map.of());
 
-            store.compareAndSet(SHARDS, "0", ABSENT, createRecord(1));
-            store.compareAndSet(SHARDS, "1", ABSENT, createRecord(2));
+            store.compareAndSet(SHARDS, "0", null, createRecord(1));
+            store.compareAndSet(SHARDS, "1", null, createRecord(2));
 
             assertThat(readRecord(store, "0")).contains(Map.of("0", new Versioned<>(createRecord(1), 0)));
         }

@@ -49,7 +49,7 @@ public final class Registration {
     public record Result(
             ClusterConfig config,
             NodeStorage storage,
-            Versioned<NodeRecord> nodeRecord,
+            NodeRecord nodeRecord,
             List<Versioned<ShardRecord>> shardRecords,
             Map<String, Versioned<WitnessRecord>> witnessRecords,
             CrashMarker.@Nullable Position trustedPosition) {}
@@ -94,7 +94,7 @@ public final class Registration {
                 .compareAndSet(
                         MetadataTable.NODES,
                         environment.nodeId(),
-                        MetadataStore.ABSENT,
+                        null,
                         record,
                         outcome -> context.scheduleRetry(this::start));
     }
@@ -115,22 +115,18 @@ public final class Registration {
                         });
     }
 
-    private void markReplicas(ClusterConfig config, DiskContents contents, Optional<Versioned<NodeRecord>> previous) {
+    private void markReplicas(ClusterConfig config, DiskContents contents, Optional<NodeRecord> previous) {
         DiskIdentity identity = contents.identity();
         CrashMarker.Position marker = environment.crashMarker().readPosition().orElse(null);
         List<WitnessRecord.Report> witnessedReports = listWitnessedReports();
-        DiskAge diskAge = DiskAge.assessDisk(
-                identity,
-                contents.writeCounter(),
-                previous.map(Versioned::value).orElse(null),
-                marker,
-                witnessedReports);
+        DiskAge diskAge =
+                DiskAge.assessDisk(identity, contents.writeCounter(), previous.orElse(null), marker, witnessedReports);
         boolean mayHaveResumed = !witnessedReports.isEmpty()
                 || (marker != null && marker.writeCounter() == RollbackDetector.ROLLED_BACK);
         boolean matchesMarker = diskAge != DiskAge.OLD
                 && marker != null
                 && previous.isPresent()
-                && marker.incarnation() == previous.get().value().incarnation();
+                && marker.incarnation() == previous.get().incarnation();
         if (identity != null && (diskAge == DiskAge.CURRENT || matchesMarker)) {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
@@ -154,20 +150,16 @@ public final class Registration {
     }
 
     private void raiseIncarnation(
-            ClusterConfig config, NodeStorage storage, long diskIncarnation, Optional<Versioned<NodeRecord>> previous) {
+            ClusterConfig config, NodeStorage storage, long diskIncarnation, Optional<NodeRecord> previous) {
         String nodeId = environment.nodeId();
         long incarnation = 1
                 + Math.max(
-                        diskIncarnation,
-                        previous.map(record -> record.value().incarnation()).orElse(0L));
-        int version = previous.map(Versioned::version).orElse(MetadataStore.ABSENT);
+                        diskIncarnation, previous.map(NodeRecord::incarnation).orElse(0L));
         var record =
                 new NodeRecord(nodeId, environment.address(), environment.zone(), incarnation, -1, environment.cell());
         Consumer<MetadataStore.Outcome> handleOutcome = outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
-                readTable(
-                        MetadataTable.SHARDS,
-                        shards -> promiseEpochs(config, storage, new Versioned<>(record, version + 1), shards));
+                readTable(MetadataTable.SHARDS, shards -> promiseEpochs(config, storage, record, shards));
             } else {
                 context.scheduleRetry(
                         () -> readNodeRecord(latest -> raiseIncarnation(config, storage, diskIncarnation, latest)));
@@ -178,13 +170,13 @@ public final class Registration {
         storage.getGroupCommit()
                 .runAfterSync(() -> environment
                         .metadata()
-                        .compareAndSet(MetadataTable.NODES, nodeId, version, record, handleOutcome));
+                        .compareAndSet(MetadataTable.NODES, nodeId, previous.orElse(null), record, handleOutcome));
     }
 
     private void promiseEpochs(
             ClusterConfig config,
             NodeStorage storage,
-            Versioned<NodeRecord> nodeRecord,
+            NodeRecord nodeRecord,
             Map<String, Versioned<ShardRecord>> shards) {
         var shardRecords = new ArrayList<Versioned<ShardRecord>>();
         for (Replica replica : storage.getReplicas()) {
@@ -205,7 +197,7 @@ public final class Registration {
                 replica.markVerified();
             }
         }
-        long incarnation = nodeRecord.value().incarnation();
+        long incarnation = nodeRecord.incarnation();
         storage.writeIdentity(new DiskIdentity(config.clusterId(), environment.nodeId(), incarnation, incarnation));
         storage.getGroupCommit().runAfterSync(() -> {
             storage.getGroupCommit().enableCrashMarker(incarnation);
@@ -224,8 +216,11 @@ public final class Registration {
                 .toList();
     }
 
-    private void readNodeRecord(Consumer<Optional<Versioned<NodeRecord>>> callback) {
-        readTable(MetadataTable.NODES, nodes -> callback.accept(Optional.ofNullable(nodes.get(environment.nodeId()))));
+    private void readNodeRecord(Consumer<Optional<NodeRecord>> callback) {
+        readTable(
+                MetadataTable.NODES,
+                nodes -> callback.accept(
+                        Optional.ofNullable(nodes.get(environment.nodeId())).map(Versioned::value)));
     }
 
     private <T> void readTable(MetadataTable<T> table, Consumer<Map<String, Versioned<T>>> callback) {

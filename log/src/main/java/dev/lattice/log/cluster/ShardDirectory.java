@@ -111,15 +111,15 @@ public final class ShardDirectory {
     /** Tries to replace the known record. If the outcome is unknown, the watch reports it later. */
     public void changeRecord(ShardRecord newRecord) {
         int shard = newRecord.shard();
-        int version = records.get(shard).version();
+        Versioned<ShardRecord> known = records.get(shard);
         changingShards.set(shard);
         context.environment()
                 .metadata()
-                .compareAndSet(MetadataTable.SHARDS, Integer.toString(shard), version, newRecord, outcome -> {
+                .compareAndSet(MetadataTable.SHARDS, Integer.toString(shard), known.value(), newRecord, outcome -> {
                     changingShards.clear(shard);
                     if (outcome == MetadataStore.Outcome.APPLIED) {
                         context.incrementCounter(LogCounter.HANDOVERS, context.isLocalNode(newRecord.owner()) ? 0 : 1);
-                        learnRecord(new Versioned<>(newRecord, version + 1));
+                        learnRecord(new Versioned<>(newRecord, known.version() + 1));
                     }
                 });
     }

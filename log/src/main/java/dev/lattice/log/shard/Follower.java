@@ -77,8 +77,11 @@ final class Follower {
         }
     }
 
-    void handleFence(InboundLink link, long epoch) {
-        if (replica.promiseEpoch(epoch, link.getNodeId())) {
+    void handleFence(InboundLink link, ShardRecord record) {
+        long epoch = record.epoch();
+        ShardRecord known = services.directory().getRecord(shard);
+        // Two records share an epoch if the coordinators have lost one. This replica's entries belong to the known one.
+        if ((known.epoch() != epoch || known.equals(record)) && replica.promiseEpoch(epoch, link.getNodeId())) {
             link.sendAfterSync(new PeerResponse.FenceReply(
                     shard, epoch, services.storage().isOverloaded(), ReplicaSummary.createAnswer(replica)));
         } else {

@@ -3,6 +3,7 @@ package dev.lattice.log.shard;
 import dev.lattice.log.LogCounter;
 import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
@@ -36,6 +37,7 @@ final class Shard {
     private final ReplicaRemoval removal;
     private @Nullable Takeover takeover;
     private @Nullable OwnerRole owner;
+    private ShardRecord handledRecord;
 
     /** Whether this process began the current joint epoch as its owner, and ended no role that tried to finish the move. */
     private boolean moveAbortable;
@@ -47,6 +49,7 @@ final class Shard {
         this.follower = new Follower(services, replica);
         this.claim = new Claim(services, replica);
         this.removal = new ReplicaRemoval(services, replica);
+        this.handledRecord = services.directory().getRecord(shard);
     }
 
     /** Returns the ownership if this node serves the shard. */
@@ -112,8 +115,8 @@ final class Shard {
     }
 
     /**
-     * Ends any role under the previous record, and takes over if the new one names this node. Only records newer than
-     * those read at startup come here, so a restarted process never resumes an epoch of an earlier start.
+     * Ends any role under the previous record, and takes over if the new one names this node. It never resumes an epoch of
+     * an earlier start, whose record a peer can supply after the coordinators have lost it.
      */
     void handleRecordChange() {
         boolean hadRole = hasRole();
@@ -121,6 +124,8 @@ final class Shard {
         claim.reset();
         removal.handleRecordChange();
         ShardRecord record = getRecord();
+        ShardRecord previous = handledRecord;
+        handledRecord = record;
         moveAbortable = !record.nextReplicas().isEmpty()
                 && services.context().isLocalNode(record.owner())
                 && replica.getState().promisedEpoch() < record.epoch();
@@ -135,8 +140,10 @@ final class Shard {
                         .sendRequest(new PeerRequest.RecordNotice(
                                 services.directory().getVersionedRecord(shard)));
             }
-        } else if (!replica.getState().needsCopy() && replica.promiseEpoch(record.epoch(), record.owner())) {
-            takeover = new Takeover(services, replica, this::beginOwnership);
+        } else if (!replica.getState().needsCopy()
+                && !hasPromisedToOwner(record)
+                && replica.promiseEpoch(record.epoch(), record.owner())) {
+            takeover = new Takeover(services, replica, previous, this::beginOwnership);
             services.leases().setRenewedEpoch(shard, record.epoch());
             takeover.start();
         }
@@ -164,7 +171,7 @@ final class Shard {
             // Learning the record ends this node's own role before the replica promises the higher epoch.
             services.directory().learnRecord(fence.record());
             removal.postponeRemoval();
-            follower.handleFence(link, fence.record().value().epoch());
+            follower.handleFence(link, fence.record().value());
         } else if (request instanceof PeerRequest.PreVote preVote) {
             services.directory().learnRecord(preVote.record());
             follower.handlePreVote(link, preVote);
@@ -198,6 +205,11 @@ final class Shard {
             owner = null;
             ownership.stop();
         }
+    }
+
+    private boolean hasPromisedToOwner(ShardRecord record) {
+        ReplicaState state = replica.getState();
+        return state.promisedEpoch() == record.epoch() && state.promisedOwner().equals(record.owner());
     }
 
     private void handleCurrentResponse(Peer peer, PeerResponse response) {

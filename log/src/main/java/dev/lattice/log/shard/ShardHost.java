@@ -47,6 +47,7 @@ public final class ShardHost {
 
     private final NodeContext context;
     private final NodeStorage storage;
+    private final NodeRecord node;
     private final List<Shard> shards = new ArrayList<>();
     private final ShardServices services;
     private final ShardEvents events;
@@ -59,7 +60,7 @@ public final class ShardHost {
         this.context = context;
         this.storage = registration.storage();
         int shardCount = registration.config().shardCount();
-        NodeRecord node = registration.nodeRecord().value();
+        node = registration.nodeRecord();
         var hello = new Hello(registration.config().clusterId(), node.nodeId(), node.address(), node.incarnation(), "");
         events = new ShardEvents(shards, this::getServices);
         var witness = new Witness(
@@ -99,7 +100,7 @@ public final class ShardHost {
             services.scheduler().flushDirtyShards(shard -> shards.get(shard).flush());
             services.network().sendQueuedRequests();
         });
-        services.network().start(storage.getGroupCommit());
+        services.network().start(storage.getGroupCommit(), node);
         services.directory().start(events);
         transferServer.start();
         IntStream.range(0, shards.size())
@@ -247,9 +248,12 @@ public final class ShardHost {
             LogPosition last = replica.getTail().getLastPosition();
             if (last.index() > 0 && !services.leases().isRenewed(replica.getShard())) {
                 ReplicaState state = replica.getState();
+                long highestEpoch = Math.max(
+                        state.promisedEpoch(),
+                        services.directory().getRecord(replica.getShard()).epoch());
                 ownerlessLogs.put(
                         replica.getShard(),
-                        new ReplicaLog(last.epoch(), last.index(), state.promisedEpoch(), state.needsCopy()));
+                        new ReplicaLog(last.epoch(), last.index(), highestEpoch, state.needsCopy()));
             }
         }
         return new ReplicationStatus(

@@ -9,6 +9,7 @@ import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.log.witness.Witness;
+import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first phase of an epoch: fences the members, and makes the local log the highest one among sufficient answers.
  * If the fetched log does not end at the reported position, it starts again with new answers.
+ *
+ * <p>If the coordinators have lost the record, the shard may since have moved away under lower epochs, which no promise
+ * shows. So unless the record directly follows one that has served, they must still hold it after the fences.
  */
 final class Takeover {
     private final ShardServices services;
@@ -28,6 +32,7 @@ final class Takeover {
     private final ReplicaAnswers answers = new ReplicaAnswers();
     private final Map<Peer, PeerResponse.FenceReply> replies = new LinkedHashMap<>();
     private final long startNanos;
+    private final boolean followsServedRecord;
     private long nextFenceNanos;
     private boolean promiseSynced;
     private boolean witnessesRead;
@@ -37,14 +42,20 @@ final class Takeover {
     private String unreadableNodeId = "";
 
     private boolean finished;
+    private boolean cancelled;
 
-    Takeover(ShardServices services, Replica replica, Runnable onLogAdopted) {
+    Takeover(ShardServices services, Replica replica, ShardRecord previous, Runnable onLogAdopted) {
         this.services = services;
         this.replica = replica;
         this.fence = new PeerRequest.Fence(services.directory().getVersionedRecord(replica.getShard()));
         this.record = fence.record().value();
         this.onLogAdopted = onLogAdopted;
         this.startNanos = services.getNanos();
+        // Any other successor of such a record needs the promises of the same replicas, for this epoch or a higher one.
+        this.followsServedRecord = previous.epoch() == record.epoch() - 1
+                && previous.epoch() == replica.getTail().getLastPosition().epoch()
+                && previous.nextReplicas().isEmpty()
+                && previous.replicas().equals(record.replicas());
     }
 
     void start() {
@@ -58,6 +69,7 @@ final class Takeover {
     }
 
     void cancel() {
+        cancelled = true;
         finished = true;
         services.transfers().cancelTransfer(record.shard());
     }
@@ -70,6 +82,9 @@ final class Takeover {
     }
 
     void review() {
+        if (finished) {
+            return;
+        }
         if (fetchSource != null && !fetchSource.isReachable()) {
             services.transfers().cancelTransfer(record.shard());
             restart();
@@ -114,7 +129,27 @@ final class Takeover {
 
     private void finishTakeover() {
         finished = true;
-        onLogAdopted.run();
+        if (followsServedRecord) {
+            onLogAdopted.run();
+        } else {
+            confirmRecord();
+        }
+    }
+
+    /** If the record differs, the takeover times out. */
+    private void confirmRecord() {
+        String key = Integer.toString(record.shard());
+        services.context().environment().metadata().readRecord(MetadataTable.SHARDS, key, result -> {
+            if (cancelled) {
+                return;
+            }
+            if (result.isEmpty()) {
+                services.context().scheduleRetry(this::confirmRecord);
+            } else if (result.get().values().stream()
+                    .anyMatch(stored -> stored.value().equals(record))) {
+                onLogAdopted.run();
+            }
+        });
     }
 
     private void sendFences() {

@@ -4,13 +4,17 @@ import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.GroupCommit;
 import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.Network;
+import dev.lattice.runtime.RecordRestorer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +43,7 @@ public final class PeerNetwork {
         startNanos = context.clock().getNanos();
     }
 
-    public void start(GroupCommit groupCommit) {
+    public void start(GroupCommit groupCommit, NodeRecord ownRecord) {
         witness.setLateRefreshListener(() -> listPeers().forEach(Peer::handleLateRefresh));
         context.environment().network().listen(Network.Service.REPLICATION, link -> {
             var inboundLink = new InboundLink(context, this, groupCommit, listener, link, shardCount);
@@ -49,20 +53,35 @@ public final class PeerNetwork {
             }
             return inboundLink;
         });
-        context.environment().metadata().watchTable(MetadataTable.NODES, (nodeId, record) -> {
-            if (context.isLocalNode(nodeId)) {
-                witness.getDetector().checkIncarnation(record.value().incarnation());
-            } else {
-                if (record.value().cell().equals(context.environment().cell())) {
-                    otherCellNodeIds.remove(nodeId);
-                } else {
-                    otherCellNodeIds.add(nodeId);
-                }
-                getPeer(nodeId)
-                        .learnIncarnation(
-                                record.value().incarnation(), record.value().address());
-            }
-        });
+        MetadataStore metadata = context.environment().metadata();
+        var restorer = new RecordRestorer<NodeRecord>(
+                context.getLoop(),
+                metadata,
+                MetadataTable.NODES,
+                ownRecord.nodeId(),
+                stored -> stored == null || stored.value().incarnation() < ownRecord.incarnation()
+                        ? Optional.of(ownRecord)
+                        : Optional.empty());
+        metadata.watchTableWithResets(
+                MetadataTable.NODES,
+                (nodeId, record) -> {
+                    learnNode(record.value());
+                    restorer.handleReport(nodeId, record);
+                },
+                restorer::handleReset);
+    }
+
+    private void learnNode(NodeRecord node) {
+        if (context.isLocalNode(node.nodeId())) {
+            witness.getDetector().checkIncarnation(node.incarnation());
+            return;
+        }
+        if (node.cell().equals(context.environment().cell())) {
+            otherCellNodeIds.remove(node.nodeId());
+        } else {
+            otherCellNodeIds.add(node.nodeId());
+        }
+        getPeer(node.nodeId()).learnIncarnation(node.incarnation(), node.address());
     }
 
     public Witness getWitness() {

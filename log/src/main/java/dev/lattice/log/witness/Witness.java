@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers how far each node's journal has come, outside that node's machine, which a snapshot can roll back whole.
@@ -48,7 +49,7 @@ public final class Witness {
     private final List<Runnable> publicationCallbacks = new ArrayList<>();
     private Runnable lateRefreshListener = () -> {};
     private List<Runnable> refreshCallbacks = new ArrayList<>();
-    private int recordVersion = MetadataStore.ABSENT;
+    private @Nullable Versioned<WitnessRecord> storedRecord;
     private long nextPublicationNanos;
     private boolean unpublished;
     private boolean publicationDue;
@@ -106,7 +107,7 @@ public final class Witness {
             storedCommits.addCommits(record.value().commits());
             if (context.isLocalNode(witnessId)) {
                 ownCommits.addCommits(record.value().commits());
-                recordVersion = Math.max(recordVersion, record.version());
+                learnOwnRecord(record);
             }
         });
         ownCommits.removeCommitsBefore(storedCommits);
@@ -159,6 +160,13 @@ public final class Witness {
 
     public void close() {
         closed = true;
+    }
+
+    /** A read can end after a later write. */
+    private void learnOwnRecord(Versioned<WitnessRecord> record) {
+        if (storedRecord == null || record.version() > storedRecord.version()) {
+            storedRecord = record;
+        }
     }
 
     private void addObservation(Observation observation) {
@@ -242,18 +250,20 @@ public final class Witness {
                         .filter(Objects::nonNull)
                         .toList(),
                 ownCommits.encodeCommits());
-        int version = recordVersion;
+        Versioned<WitnessRecord> previous = storedRecord;
+        var published = new Versioned<>(record, previous == null ? 0 : previous.version() + 1);
         context.environment()
                 .metadata()
                 .compareAndSet(
                         MetadataTable.WITNESSES,
                         nodeId,
-                        version,
+                        previous == null ? null : previous.value(),
                         record,
-                        outcome -> finishPublication(version, callbackCount, outcome));
+                        outcome -> finishPublication(published, callbackCount, outcome));
     }
 
-    private void finishPublication(int version, int callbackCount, MetadataStore.Outcome outcome) {
+    private void finishPublication(
+            Versioned<WitnessRecord> published, int callbackCount, MetadataStore.Outcome outcome) {
         Runnable continuePublishing = () -> {
             publishing = false;
             if (publicationDue) {
@@ -261,14 +271,14 @@ public final class Witness {
             }
         };
         if (outcome == MetadataStore.Outcome.APPLIED) {
-            recordVersion = Math.max(recordVersion, version + 1);
+            learnOwnRecord(published);
             List<Runnable> callbacks = List.copyOf(publicationCallbacks.subList(0, callbackCount));
             publicationCallbacks.subList(0, callbackCount).clear();
             continuePublishing.run();
             callbacks.forEach(Runnable::run);
         } else {
-            // The version is learned again, even if it is lower after a forced recovery of the coordinators.
-            recordVersion = MetadataStore.ABSENT;
+            // The record is read again, and is an earlier one if the coordinators have lost writes.
+            storedRecord = null;
             publicationDue = true;
             refreshObservations(continuePublishing);
         }

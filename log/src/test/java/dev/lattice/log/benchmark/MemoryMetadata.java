@@ -8,17 +8,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Coordinators in memory, shared by the event loops of one JVM. */
 final class MemoryMetadata {
     private final Map<MetadataTable<?>, Table<?>> tables = new HashMap<>();
 
     <T> void createRecord(MetadataTable<T> table, String key, T value) {
-        getTable(table).compareAndSet(key, MetadataStore.ABSENT, value);
+        getTable(table).compareAndSet(key, null, value);
     }
 
     MetadataStore attachLoop(EventLoop loop) {
@@ -30,8 +32,12 @@ final class MemoryMetadata {
 
             @Override
             public <T> void compareAndSet(
-                    MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
-                loop.execute(() -> callback.accept(getTable(table).compareAndSet(key, expectedVersion, value)));
+                    MetadataTable<T> table,
+                    String key,
+                    @Nullable T expectedValue,
+                    T value,
+                    Consumer<Outcome> callback) {
+                loop.execute(() -> callback.accept(getTable(table).compareAndSet(key, expectedValue, value)));
             }
 
             @Override
@@ -54,12 +60,12 @@ final class MemoryMetadata {
             return new TreeMap<>(records);
         }
 
-        synchronized MetadataStore.Outcome compareAndSet(String key, int expectedVersion, T value) {
+        synchronized MetadataStore.Outcome compareAndSet(String key, @Nullable T expectedValue, T value) {
             Versioned<T> previous = records.get(key);
-            if ((previous == null ? MetadataStore.ABSENT : previous.version()) != expectedVersion) {
+            if (!Objects.equals(expectedValue, previous == null ? null : previous.value())) {
                 return MetadataStore.Outcome.CONFLICT;
             }
-            var record = new Versioned<>(value, expectedVersion + 1);
+            var record = new Versioned<>(value, previous == null ? 0 : previous.version() + 1);
             records.put(key, record);
             watches.forEach(watch -> watch.accept(key, record));
             return MetadataStore.Outcome.APPLIED;

@@ -15,6 +15,8 @@ public record ClusterConfig(long clusterId, int shardCount, int featureLevel) {
     /** The only key of {@link MetadataTable#CLUSTER}. */
     public static final String KEY = "config";
 
+    public static final int MAX_SHARD_COUNT = 8_192;
+
     public ClusterConfig {
         featureLevel = Math.max(featureLevel, FeatureLevel.INITIAL);
     }

@@ -15,6 +15,9 @@ import java.util.Map;
  */
 public record ShardRecord(
         int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas, long recoveryEpoch) {
+    /** A node without a log reports no epoch, but may remember a lost record, and ignores all that do not exceed it. */
+    private static final int FORCED_RECOVERY_EPOCH_GAP = 1024;
+
     /** Returns whether this epoch's takeover may proceed without a verified quorum. */
     public boolean permitsForcedTakeover() {
         return recoveryEpoch == epoch;
@@ -44,7 +47,7 @@ public record ShardRecord(
                 .limit(replicas.size())
                 .map(Map.Entry::getKey)
                 .toList();
-        long newEpoch = 1
+        long newEpoch = FORCED_RECOVERY_EPOCH_GAP
                 + logsByNode.values().stream()
                         .mapToLong(ReplicaLog::promisedEpoch)
                         .reduce(epoch, Math::max);

@@ -6,6 +6,7 @@ import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.store.LogRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,8 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks each commit against the fsyncs that really happened, and passes it on to its {@link DocumentHistory}. */
 public final class CommitCheck {
@@ -33,6 +35,13 @@ public final class CommitCheck {
     private final Duration uploadTimeout;
     private final Map<String, DocumentHistory> histories = new LinkedHashMap<>();
     private final Map<ShardEpoch, ShardRecord> records = new HashMap<>();
+
+    /** The records that the coordinators have lost. Sequencers may still act on them, and their epochs are used again. */
+    private final Map<ShardEpoch, List<ShardRecord>> lostRecords = new HashMap<>();
+
+    /** By shard that has had a forced recovery, which can continue it on one replica. */
+    private final Map<Integer, Integer> minCopyCounts = new HashMap<>();
+
     private final Map<ShardEpoch, LogEntry> epochStarts = new HashMap<>();
     private final Set<ShardEpoch> servedEpochs = new HashSet<>();
     private final Map<Integer, Long> highestServedEpochs = new HashMap<>();
@@ -87,6 +96,9 @@ public final class CommitCheck {
         if (records.put(new ShardEpoch(record.shard(), record.epoch()), record) != null) {
             throw new AssertionError("A second record has the epoch of " + record);
         }
+        if (record.permitsForcedTakeover() && record.epoch() > 0) {
+            minCopyCounts.merge(record.shard(), record.replicas().size() / 2 + 1, Math::min);
+        }
         ShardRecord previous = records.get(new ShardEpoch(record.shard(), record.epoch() - 1));
         if (previous != null && !previous.nextReplicas().isEmpty()) {
             boolean aborted = record.replicas().equals(previous.replicas());
@@ -97,13 +109,36 @@ public final class CommitCheck {
         }
     }
 
+    /** Records that the coordinators have lost every record after {@code current}. */
+    public void recordRollback(ShardRecord current) {
+        for (ShardEpoch shardEpoch : List.copyOf(records.keySet())) {
+            if (shardEpoch.shard() == current.shard() && shardEpoch.epoch() > current.epoch()) {
+                lostRecords
+                        .computeIfAbsent(shardEpoch, key -> new ArrayList<>())
+                        .add(records.remove(shardEpoch));
+            }
+        }
+    }
+
+    public boolean wasRecovered(int shard) {
+        return minCopyCounts.containsKey(shard);
+    }
+
+    /** Returns whether the highest epoch that was served is that of {@code record}, and of no other record. */
+    public boolean isLatestServed(ShardRecord record) {
+        return highestServedEpochs.getOrDefault(record.shard(), 0L) == record.epoch()
+                && listRecords(new ShardEpoch(record.shard(), record.epoch())).stream()
+                        .allMatch(record::equals);
+    }
+
     /** Checks that each epoch is served once, by the node that was granted it, after its first entry has committed. */
     public void recordServingStart(String nodeId, int shard, long epoch) {
         context.recordTransition(nodeId, "serves shard=" + shard + " at epoch=" + epoch);
         var shardEpoch = new ShardEpoch(shard, epoch);
-        ShardRecord record = records.get(shardEpoch);
-        if (record == null || !record.owner().equals(nodeId) || !servedEpochs.add(shardEpoch)) {
-            throw new AssertionError("nodeId=%s may not start serving %s: %s".formatted(nodeId, shardEpoch, record));
+        List<ShardRecord> candidates = listRecords(shardEpoch);
+        if (candidates.stream().noneMatch(record -> record.owner().equals(nodeId)) || !servedEpochs.add(shardEpoch)) {
+            throw new AssertionError(
+                    "nodeId=%s may not start serving %s: %s".formatted(nodeId, shardEpoch, candidates));
         }
         LogEntry epochStart = epochStarts.get(shardEpoch);
         if (epochStart == null) {
@@ -141,7 +176,7 @@ public final class CommitCheck {
     /** Records that a node treats {@code entry}, of any epoch, as committed. */
     public void recordCommit(int shard, LogEntry entry) {
         Set<String> nodeIds = findSyncedNodes(shard, entry);
-        if (nodeIds.size() < MIN_COPY_COUNT) {
+        if (nodeIds.size() < minCopyCounts.getOrDefault(shard, MIN_COPY_COUNT)) {
             throw new AssertionError("index=%d of shard=%d was committed with fsyncs only on %s"
                     .formatted(entry.index(), shard, nodeIds));
         }
@@ -154,32 +189,44 @@ public final class CommitCheck {
     private void checkFenceQuorum(int shard, long epoch) {
         requireQuorum(
                 new ShardEpoch(shard, epoch),
-                nodeId -> getReplicaChecks(nodeId).get(shard).hasPromised(epoch),
+                (record, nodeId) -> getReplicaChecks(nodeId).get(shard).hasPromised(epoch),
                 "The epoch began without fsynced promises");
     }
 
     private void checkCommitQuorum(int shard, LogEntry entry) {
         var shardEpoch = new ShardEpoch(shard, entry.epoch());
-        String owner = Objects.requireNonNull(records.get(shardEpoch)).owner();
         var position = new LogPosition(entry.epoch(), entry.index());
         Set<String> nodeIds = findSyncedNodes(shard, entry);
         nodeIds.forEach(nodeId -> getReplicaChecks(nodeId).get(shard).recordCommit(position));
         // An owner holds the adopted log, even before its journal says that it is verified.
         requireQuorum(
                 shardEpoch,
-                nodeId -> nodeIds.contains(nodeId)
-                        && (nodeId.equals(owner)
+                (record, nodeId) -> nodeIds.contains(nodeId)
+                        && (nodeId.equals(record.owner())
                                 || getReplicaChecks(nodeId).get(shard).wasVerifiedAt(position)),
                 "index=" + entry.index() + " was committed without verified fsyncs");
     }
 
-    private void requireQuorum(ShardEpoch shardEpoch, Predicate<String> isIncluded, String problem) {
-        ShardRecord record = Objects.requireNonNull(records.get(shardEpoch));
-        for (List<String> members : List.of(record.replicas(), record.nextReplicas())) {
-            if (!members.isEmpty() && 2 * members.stream().filter(isIncluded).count() <= members.size()) {
-                throw new AssertionError("%s from a majority of %s under %s".formatted(problem, members, record));
-            }
+    private void requireQuorum(ShardEpoch shardEpoch, BiPredicate<ShardRecord, String> isIncluded, String problem) {
+        List<ShardRecord> candidates = listRecords(shardEpoch);
+        boolean hasQuorum = candidates.stream()
+                .anyMatch(record -> Stream.of(record.replicas(), record.nextReplicas())
+                        .allMatch(members -> members.isEmpty()
+                                || 2
+                                                * members.stream()
+                                                        .filter(nodeId -> isIncluded.test(record, nodeId))
+                                                        .count()
+                                        > members.size()));
+        if (!hasQuorum) {
+            throw new AssertionError("%s from a quorum of %s".formatted(problem, candidates));
         }
+    }
+
+    private List<ShardRecord> listRecords(ShardEpoch shardEpoch) {
+        return Stream.concat(
+                        Stream.ofNullable(records.get(shardEpoch)),
+                        lostRecords.getOrDefault(shardEpoch, List.of()).stream())
+                .toList();
     }
 
     private List<ReplicaCheck> getReplicaChecks(String nodeId) {

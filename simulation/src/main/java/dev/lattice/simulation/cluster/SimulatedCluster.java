@@ -107,7 +107,29 @@ public final class SimulatedCluster {
     }
 
     public ShardRecord getRecord(String documentId) {
-        return Objects.requireNonNull(records.get(ClusterConfig.getShard(documentId, settings.shardCount())));
+        return getRecord(ClusterConfig.getShard(documentId, settings.shardCount()));
+    }
+
+    ShardRecord getRecord(int shard) {
+        return Objects.requireNonNull(records.get(shard));
+    }
+
+    /** Returns an action that makes the coordinators lose every write from now on, with its version. */
+    public Runnable takeCoordinatorSnapshot() {
+        Runnable rollBack = coordinator.takeSnapshot();
+        Map<Integer, ShardRecord> savedRecords = Map.copyOf(records);
+        return () -> {
+            context.countPath("fault.coordinator-rollback");
+            context.traceEvent("FAULT coordinator-rollback to " + new TreeMap<>(savedRecords).values());
+            rollBack.run();
+            records.putAll(savedRecords);
+            savedRecords.values().forEach(commitCheck::recordRollback);
+        };
+    }
+
+    /** Returns whether a forced recovery, even a lost one, has changed the document's generation. */
+    public boolean wasRecovered(String documentId) {
+        return commitCheck.wasRecovered(getRecord(documentId).shard());
     }
 
     public Optional<SequencerHost> findSequencer(String nodeId) {

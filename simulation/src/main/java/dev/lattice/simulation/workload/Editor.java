@@ -118,12 +118,14 @@ public final class Editor {
     }
 
     boolean isConnected() {
-        return session.client.getStatus() != ClientStatus.OFFLINE;
+        return session.client.getStatus() != ClientStatus.OFFLINE && !session.hasGenerationMismatch();
     }
 
     /** Checks that every edit is acknowledged and that the copy equals the stored document. */
     void checkConvergence() {
-        if (session.client.getPendingEditCount() > 0 || session.client.getSeq() != history.getCommittedSeq()) {
+        if (session.hasGenerationMismatch()
+                || session.client.getPendingEditCount() > 0
+                || session.client.getSeq() != history.getCommittedSeq()) {
             throw new AssertionError("A copy has not converged: " + describeState());
         }
         history.checkContent(
@@ -136,7 +138,9 @@ public final class Editor {
                 * settings.keystrokeInterval().toNanos()
                 / (context.getRandom().nextBoolean() ? 1 : BURST_DIVISOR);
         process.schedule(context.getRandom().nextLong(limitNanos), () -> {
-            if (typing && session.client.canSubmit()) {
+            if (session.hasGenerationMismatch()) {
+                reopenDocument();
+            } else if (typing && session.client.canSubmit()) {
                 performAction();
             }
             scheduleAction();
@@ -162,6 +166,9 @@ public final class Editor {
 
     /** Closes the document, whatever is unsaved, and opens it again. */
     public void reopenDocument() {
+        if (session.hasGenerationMismatch() && !cluster.wasRecovered(history.getDocumentId())) {
+            throw new AssertionError("user=" + getName() + " got generation_mismatch without a forced recovery");
+        }
         session.client.close();
         session = new EditorSession(context, createEnvironment(cluster, process), history, getName());
         session.client.setReadingPaused(readingPaused);

@@ -9,6 +9,7 @@ import dev.lattice.client.ReceivedEntry;
 import dev.lattice.client.Rejection;
 import dev.lattice.client.TokenProvider;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
@@ -45,6 +46,7 @@ final class EditorSession implements DocumentListener {
     private long appliedSeq;
     private int caret;
     private boolean sentInvalidEdit;
+    private boolean hasGenerationMismatch;
 
     @SuppressWarnings("NullAway") // The client only stores its listener.
     EditorSession(ScheduleContext context, ClientEnvironment environment, DocumentHistory history, String user) {
@@ -69,6 +71,10 @@ final class EditorSession implements DocumentListener {
         }
         context.countPath(pendingEdits.isEmpty() ? "client.edit.first-in-flight" : "client.edit.pipelined");
         pendingEdits.add(new PendingEdit(clientSeq, context.getNanoTime()));
+    }
+
+    boolean hasGenerationMismatch() {
+        return hasGenerationMismatch;
     }
 
     boolean knowsGateway(URI url) {
@@ -173,6 +179,10 @@ final class EditorSession implements DocumentListener {
 
     @Override
     public void onError(ClientException error) {
+        if (error.getCode().equals(ErrorCode.GENERATION_MISMATCH.getWireName())) {
+            hasGenerationMismatch = true;
+            return;
+        }
         throw new AssertionError("user=" + user + " stopped with " + error.getMessage(), error);
     }
 }

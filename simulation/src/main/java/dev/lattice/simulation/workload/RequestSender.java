@@ -1,5 +1,6 @@
 package dev.lattice.simulation.workload;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.simulation.ScheduleContext;
@@ -94,6 +95,12 @@ final class RequestSender {
                     && failure.code().isRetryable()
                     && !RequestCheck.isExpiredUpload(history, response)) {
                 context.countPath("request.failure." + failure.code().getWireName());
+                return;
+            }
+            // These users name no generation, so they end at their first write after a forced recovery.
+            if (RequestCheck.hasCode(response, ErrorCode.GENERATION_REQUIRED)
+                    && cluster.wasRecovered(history.getDocumentId())) {
+                calls.remove(this);
                 return;
             }
             check.checkResponse(response);

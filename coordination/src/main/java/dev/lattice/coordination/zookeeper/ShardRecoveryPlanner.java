@@ -1,6 +1,5 @@
-package dev.lattice.cli.admin;
+package dev.lattice.coordination.zookeeper;
 
-import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ReplicaLog;
 import dev.lattice.protocol.cluster.ReplicationStatus;
@@ -20,16 +19,16 @@ import java.util.stream.Stream;
  * Decides which shards a forced recovery continues, and from which replicas. It reads the statuses themselves, because
  * coordinators that have lost writes may have no other record of the sequencers that hold a shard.
  */
-final class ShardRecoveryPlanner {
-    /** The replacement of the record at {@code expectedVersion}. */
-    record Recovery(int expectedVersion, ShardRecord record) {}
+public final class ShardRecoveryPlanner {
+    /** The replacement of {@code expectedRecord}. */
+    public record Recovery(ShardRecord expectedRecord, ShardRecord record) {}
 
     private final Map<String, NodeStatus> liveStatuses = new TreeMap<>();
     private final Map<String, NodeStatus> earlierStatuses = new TreeMap<>();
     private final List<Versioned<ShardRecord>> unservedRecords;
 
     /** A sequencer counts as running if its status differs between the {@code earlier} and the {@code later} read. */
-    ShardRecoveryPlanner(
+    public ShardRecoveryPlanner(
             Collection<Versioned<ShardRecord>> records,
             Map<String, Versioned<NodeStatus>> earlier,
             Map<String, Versioned<NodeStatus>> later) {
@@ -50,15 +49,17 @@ final class ShardRecoveryPlanner {
                 .toList();
     }
 
-    List<Integer> listUnservedShards() {
+    public List<Integer> listUnservedShards() {
         return unservedRecords.stream().map(record -> record.value().shard()).toList();
     }
 
     /**
      * Forces the ownerless shards that wait only for {@code lostNodes}, or whose highest log the record does not name.
      * Releases the others that await a recovery to an ordinary takeover.
+     *
+     * @param hasLostWrites whether the coordinators have lost records, which can stop a shard although all its members run
      */
-    List<Recovery> planRecoveries(List<String> lostNodes) {
+    public List<Recovery> planRecoveries(List<String> lostNodes, boolean hasLostWrites) {
         var recoveries = new ArrayList<Recovery>();
         for (Versioned<ShardRecord> stored : unservedRecords) {
             requireLogReports();
@@ -76,22 +77,24 @@ final class ShardRecoveryPlanner {
                     requireLostReplica(record, nodeId, log, survivingLogs.values());
                 }
             });
-            ShardRecord newRecord = planRecord(record, survivingLogs, lostNodes);
+            ShardRecord newRecord = planRecord(record, survivingLogs, lostNodes, hasLostWrites);
             if (!newRecord.equals(record)) {
-                recoveries.add(new Recovery(stored.version(), newRecord));
+                recoveries.add(new Recovery(record, newRecord));
             }
         }
         return recoveries;
     }
 
     /** Returns {@code record} itself if the shard must wait. */
-    private ShardRecord planRecord(ShardRecord record, Map<String, ReplicaLog> survivingLogs, List<String> lostNodes) {
+    private ShardRecord planRecord(
+            ShardRecord record, Map<String, ReplicaLog> survivingLogs, List<String> lostNodes, boolean hasLostWrites) {
         if (!survivingLogs.isEmpty()) {
             ShardRecord forced = record.createForcedRecovery(survivingLogs);
             // A takeover needs the next replicas of a move too, and they may hold entries that the survivors lack.
             List<String> members = Stream.concat(record.replicas().stream(), record.nextReplicas().stream())
                     .toList();
-            if (!Collections.disjoint(members, lostNodes)
+            if (hasLostWrites
+                    || !Collections.disjoint(members, lostNodes)
                     || !record.replicas().containsAll(forced.replicas())
                     || record.permitsForcedTakeover()) {
                 boolean hasAllReports = members.stream()

@@ -1,4 +1,4 @@
-package dev.lattice.cli.admin;
+package dev.lattice.coordination.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,7 +32,8 @@ class ShardRecoveryPlannerTest {
         addLiveNode("a", List.of(0), List.of(), Map.of(1, LOG));
         addLiveNode("b", List.of(), List.of(), Map.of());
 
-        assertThat(planRecords("x", "y", "z")).containsExactly(new ShardRecord(1, 8, "a", List.of("a"), List.of(), 8));
+        assertThat(planRecords("x", "y", "z"))
+                .containsExactly(new ShardRecord(1, 1031, "a", List.of("a"), List.of(), 1031));
         assertThat(planRecords("x")).isEmpty();
         assertThatThrownBy(() -> planRecords("a", "x")).hasMessageContaining("a is running with verified replicas");
     }
@@ -55,7 +56,7 @@ class ShardRecoveryPlannerTest {
         addLiveNode("intact", List.of(), List.of(), Map.of(1, LOG));
 
         assertThat(planRecords("x", "y"))
-                .containsExactly(new ShardRecord(1, 8, "intact", List.of("intact"), List.of(), 8));
+                .containsExactly(new ShardRecord(1, 1031, "intact", List.of("intact"), List.of(), 1031));
     }
 
     @Test
@@ -76,7 +77,7 @@ class ShardRecoveryPlannerTest {
         addLiveNode("d", List.of(), List.of(), Map.of(0, new ReplicaLog(12, 89, 12, false)));
         addLiveNode("e", List.of(), List.of(), Map.of(0, LATER_LOG));
 
-        assertThat(planRecords()).containsExactly(new ShardRecord(0, 14, "e", List.of("e", "d"), List.of(), 14));
+        assertThat(planRecords()).containsExactly(new ShardRecord(0, 1037, "e", List.of("e", "d"), List.of(), 1037));
     }
 
     @Test
@@ -109,7 +110,7 @@ class ShardRecoveryPlannerTest {
         List.of("a", "b", "c").forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of(), Map.of(0, LOG)));
 
         assertThat(planRecords("x", "y", "z"))
-                .containsExactly(new ShardRecord(0, 8, "a", List.of("a", "b", "c"), List.of(), 8));
+                .containsExactly(new ShardRecord(0, 1031, "a", List.of("a", "b", "c"), List.of(), 1031));
     }
 
     @Test
@@ -121,13 +122,26 @@ class ShardRecoveryPlannerTest {
         assertThat(planRecords("a", "b", "x", "y", "z")).hasSize(1);
     }
 
+    @Test
+    void forcesShardWithRunningMembersOnlyAfterLostWrites() {
+        addShard("a", "b", "c");
+        var log = new ReplicaLog(8, 60, 8, false);
+        List.of("a", "b", "c").forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of(), Map.of(0, log)));
+        var planner = new ShardRecoveryPlanner(records, earlierStatuses, laterStatuses);
+
+        assertThat(planner.planRecoveries(List.of(), false)).isEmpty();
+        assertThat(planner.planRecoveries(List.of(), true))
+                .extracting(ShardRecoveryPlanner.Recovery::record)
+                .containsExactly(new ShardRecord(0, 1032, "a", List.of("a", "b", "c"), List.of(), 1032));
+    }
+
     private void addMovingShard() {
         records.add(new Versioned<>(new ShardRecord(0, 7, "a", List.of("a", "b", "c"), List.of("x", "y", "z"), 0), 0));
     }
 
     private List<ShardRecord> planRecords(String... lostNodes) {
         return new ShardRecoveryPlanner(records, earlierStatuses, laterStatuses)
-                .planRecoveries(List.of(lostNodes)).stream()
+                .planRecoveries(List.of(lostNodes), false).stream()
                         .map(ShardRecoveryPlanner.Recovery::record)
                         .toList();
     }

@@ -1,0 +1,32 @@
+package dev.lattice.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.log.harness.LogCluster;
+import dev.lattice.log.harness.TestNode;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import org.junit.jupiter.api.Test;
+
+class ShardCountTest {
+    private record Work(double eventsPerShard, double recordAccessesPerShard) {}
+
+    @Test
+    void creationAndFailoverCostNoMorePerShardAtMaximumShardCount() {
+        Work usual = countWork(256);
+        Work maximum = countWork(ClusterConfig.MAX_SHARD_COUNT);
+
+        assertThat(maximum.eventsPerShard()).isLessThan(1.5 * usual.eventsPerShard());
+        assertThat(maximum.recordAccessesPerShard()).isLessThan(1.5 * usual.recordAccessesPerShard());
+    }
+
+    private static Work countWork(int shardCount) {
+        var cluster = new LogCluster(1, 3, shardCount, LogSettings.DEFAULT);
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.waitUntil("the first owners", () -> cluster.streamShards().allMatch(cluster::isServed));
+        cluster.getNode(2).kill();
+        cluster.waitUntil("the failover", () -> cluster.streamShards().allMatch(cluster::isServed));
+        return new Work(
+                (double) cluster.getSimulation().getScheduledEventCount() / shardCount,
+                (double) cluster.getCoordinator().getRecordAccessCount() / shardCount);
+    }
+}
