@@ -85,6 +85,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [connectors-13](connectors-13.md) | the Java client never called the application's `onEmptyEdit` |
 | [connectors-14](connectors-14.md) | an abort rejected with a `DOMException` |
 | [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
+| [coordinator-disks-fill](coordinator-disks-fill.md) | witness records filled the coordinators' disks while a sequencer was down |
 | [coordinator-lists-differ](coordinator-lists-differ.md) | coordinators with lists of three and five joined one quorum |
 | [coordinator-new-address](coordinator-new-address.md) | Replacing a coordinator at a new address, as the runbook says, left the coordinators without a quorum |
 | [coordinators-lose-feature-level](coordinators-lose-feature-level.md) | a forced recovery of the coordinators lowered the feature level |
@@ -196,6 +197,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [large-record-loses-last-keys](large-record-loses-last-keys.md) | a tab with over 250,000 unsaved characters lost its last keys |
 | [length-marks-every-paste](length-marks-every-paste.md) | a user who may not read a deleted conflict got a false mark on every paste of that length |
 | [level-3-reload-adds-marks](level-3-reload-adds-marks.md) | conflicts appear without an edit, if their marks were stored below level 4 |
+| [level-4-builds-differ](level-4-builds-differ.md) | two builds at feature level 4 had to work together |
 | [line-format-on-wrong-line](line-format-on-wrong-line.md) | a line format landed on another line after a concurrent split or join |
 | [long-mark-lost-on-revision](long-mark-lost-on-revision.md) | a long mark was lost when its passage was pasted with another first word |
 | [long-marks-mark-unrelated-paste](long-marks-mark-unrelated-paste.md) | deleted long conflicts marked a large unrelated paste, and delayed a listing by 40 s |
@@ -203,6 +205,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [lost-format-marks-boilerplate](lost-format-marks-boilerplate.md) | a new clause was marked because it began like a deleted struck one |
 | [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
 | [manifest-has-request-ids](manifest-has-request-ids.md) | 0.3.0 could not restore a level 3 backup that had a revocation |
+| [many-shards-collapse](many-shards-collapse.md) | a cluster with 8,192 shards collapsed without a fault |
 | [mark-stays-after-restore](mark-stays-after-restore.md) | correct text stayed marked after a restore |
 | [marks-lost-with-their-context](marks-lost-with-their-context.md) | an undo or a restore brought merged text back unmarked |
 | [mismatched-tls-key](mismatched-tls-key.md) | a gateway whose key did not match its certificate was ready, and served nobody |
@@ -262,6 +265,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [record-4](record-4.md) | a repeated PUT reopened a dismissed conflict |
 | [record-5](record-5.md) | the history showed an author's ID instead of the name |
 | [record-6](record-6.md) | a reader is stale for over 2 s after a short partition |
+| [record-versions-reused](record-versions-reused.md) | a lost coordinator write during a move lost acknowledged edits |
 | [recovery-deletes-last-copy](recovery-deletes-last-copy.md) | a recovery and an offline user each deleted one copy of a doubled wording |
 | [recovery-ignores-next-replicas](recovery-ignores-next-replicas.md) | `force-recover` ignored the next replicas of a move |
 | [recovery-needs-seventh-stream](recovery-needs-seventh-stream.md) | with six documents on HTTP streams, stored edits were not saved |

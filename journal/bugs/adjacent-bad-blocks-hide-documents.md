@@ -4,9 +4,9 @@
 
 **Cause.** The limit in [salvage-skips-readable-documents](salvage-skips-readable-documents.md). Past it, `DamageLocator` bisects for any readable key, and can end after a later damaged run. A salvage uses the same search.
 
-**Partial fix.** The limit is 64 blocks, which is 1 MiB. The same script now backs up 105 documents. With one run of 200 damaged documents, the backup took 4 s.
+**First fix.** The limit is 64 blocks, which is 1 MiB. The same script now backs up 105 documents. With one run of 200 damaged documents, the backup took 4 s.
 
 **Test.** `DamageLocatorTest.skipsNoReadableKeyAfterAdjacentBadBlocks`, whose runs of 12 and 64 fail without it.
 
-**Open.** A longer run still hides readable documents up to a later damaged one (`skipsNoReadableKeyAfterOverSixtyFourAdjacentBadBlocks`).
-No limit at all was not tried: each block costs about 150 reads, and a backup gives up on a sequencer that is silent for 15 s.
+**Fix.** After 64 blocks, the search returns the start of the next bad one, where every caller continues (`skipsNoReadableKeyAfterOverSixtyFourAdjacentBadBlocks`).
+One search without a limit was not tried: each block costs about 150 reads, and a backup gives up on a sequencer that is silent for 15 s.

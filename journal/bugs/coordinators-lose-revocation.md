@@ -17,6 +17,6 @@
 
 Its first version lost the last 10 s; see [revocation-precedes-its-copy](revocation-precedes-its-copy.md).
 
-**Open.** Below level 4 there is no copy, because a new file format needs that level (no test).
+**Limit.** Below level 4 there is no copy, because a new file format needs that level (no test).
 
 **Cost.** One linearizable read of the coordinators per sequencer and second, in a cluster that has revocations.

@@ -22,5 +22,5 @@ On real processes, with 120 documents of which 12 were damaged (one run each):
 
 **Not chosen.** Retaining the entries while a replica is absent: that delays the removal of deleted text, and ends at the byte limit anyway.
 
-**Open.** A document that has changed since, by entries that have expired, has no current copy anywhere. Serving the earlier version would reuse numbers, and a copy of the shard would erase it.
+**Limit.** A document that has changed since, by entries that have expired, has no current copy anywhere. Serving the earlier version would reuse numbers, and a copy of the shard would erase it.
 The outdated member therefore keeps its data and does not catch up (`CopyGapsTest.outdatedReplicaCatchesUpAlthoughUnreadableKeyHasChanged`). The same holds if no damaged replica has an index that reaches back far enough: it starts at level 4, and again after a copy.

@@ -6,4 +6,4 @@
 
 **Open.** A higher limit of saved pauses does not help, because the pacer was idle only for that time. Shorter pauses would weaken its protection in an overload, and were not tried.
 
-**Test.** `SeedSearchTest.conflictChecksEndInTimeDespiteOwnerChange` is an expected failure. A change to the product can change what that seed does.
+**No test.** The seed of `SeedSearchTest.conflictChecksEndInTimeDespiteOwnerChange` has since got another schedule, and passes without a fix.

@@ -4,6 +4,6 @@
 
 **Cause.** Four drained sequencers needed successive copies of one shard. With pages of 512 bytes and delays of up to 32 ms, one copy took 28 s, and the last had just begun after 60 s. The default page has 1 MiB.
 
-**Open, with no attempt at a fix.** The timeout is unchanged.
+**Fix.** A copy waited a round trip for each page. While that takes over 25 ms and four times as long as the throttle, a page now grows to eight times its size, and it shrinks once a round trip takes a quarter of the lease. The timeout is unchanged.
 
-**Test.** `SeedSearchTest.successiveCopiesEndInTime` is an expected failure. A change to the product can change what that seed does.
+**Tests.** `ReplicaLagTest.copyOverLongRoundTripEnlargesItsChunks`. The seed passes too, but other changes have given it another schedule.
