@@ -13,9 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The participants of one document, merged from its subscriptions, with their selections in the committed version. */
+/**
+ * The participants of one document, merged from its subscriptions. Only the selections of the listed ones follow the
+ * entries, so an entry's cost does not grow with the audience.
+ */
 final class ParticipantList {
     /** Later participants wait until others leave, which keeps a large room's bytes linear in its size. */
     static final int MAX_LISTED_COUNT = 1_000;
@@ -31,6 +35,9 @@ final class ParticipantList {
 
     /** Entries are retained for one to two of these, for reports that were in flight. */
     private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Selections are advanced after this many entries, which bounds one pass to about a millisecond. */
+    private static final int MAX_PENDING_ENTRY_COUNT = 64;
 
     private static final class Member {
         final Participant.Key key;
@@ -70,6 +77,7 @@ final class ParticipantList {
     private long nextBroadcastNanos;
     private long nextTrimNanos;
     private long seqAtLastTrim;
+    private long advancedSeq;
 
     ParticipantList(EventLoop loop, long seq, Consumer<List<byte[]>> broadcastChanges, Runnable onRemoval) {
         this.loop = loop;
@@ -78,6 +86,7 @@ final class ParticipantList {
         this.onRemoval = onRemoval;
         nextBroadcastNanos = loop.getNanoTime();
         nextTrimNanos = nextBroadcastNanos;
+        advancedSeq = seq;
     }
 
     boolean isEmpty() {
@@ -86,6 +95,10 @@ final class ParticipantList {
 
     long getSeq() {
         return history.getSeq();
+    }
+
+    long getTransformCount() {
+        return history.getTransformCount();
     }
 
     /** Adds the encoded entries that end at {@code lastSeq}. They may start later than after {@link #getSeq}. */
@@ -103,9 +116,11 @@ final class ParticipantList {
         long nowNanos = loop.getNanoTime();
         if (nowNanos >= nextTrimNanos) {
             nextTrimNanos = nowNanos + RETENTION_NANOS;
-            members.values().forEach(this::advanceSelection);
+            advanceListedSelections();
             history.discardEntries(seqAtLastTrim);
             seqAtLastTrim = lastSeq;
+        } else if (lastSeq - advancedSeq >= MAX_PENDING_ENTRY_COUNT) {
+            advanceListedSelections();
         }
     }
 
@@ -134,10 +149,7 @@ final class ParticipantList {
     }
 
     List<byte[]> encodeParticipants() {
-        return members.values().stream()
-                .limit(MAX_LISTED_COUNT)
-                .map(this::encodeMember)
-                .toList();
+        return streamListedMembers().map(this::encodeMember).toList();
     }
 
     void close() {
@@ -165,6 +177,12 @@ final class ParticipantList {
                 Math.min(report.seq(), getSeq()),
                 Math.min(report.anchor(), Schema.MAX_DOCUMENT_LENGTH),
                 Math.min(report.head(), Schema.MAX_DOCUMENT_LENGTH));
+        if (unlistedMembers.contains(member)) {
+            member.selection = reported;
+            member.name = report.name();
+            member.needsReport = false;
+            return;
+        }
         Selection selection = history.advanceSelection(reported, member.authorHash);
         advanceSelection(member);
         member.needsReport = selection.seq() < getSeq();
@@ -179,9 +197,9 @@ final class ParticipantList {
     }
 
     private void skipEntries(long lastSeq) {
-        members.values().forEach(this::advanceSelection);
+        advanceListedSelections();
         history.skipEntries(lastSeq);
-        members.values().forEach(this::requestReport);
+        streamListedMembers().forEach(this::requestReport);
     }
 
     private void scheduleRemoval(Member member, long delayNanos) {
@@ -199,6 +217,8 @@ final class ParticipantList {
         if (!unlistedMembers.remove(member) && !unlistedMembers.isEmpty()) {
             Member next = unlistedMembers.iterator().next();
             unlistedMembers.remove(next);
+            advanceSelection(next);
+            next.needsReport |= next.selection.seq() < getSeq();
             markChanged(next);
         }
         onRemoval.run();
@@ -230,6 +250,15 @@ final class ParticipantList {
 
     private long getIntervalNanos() {
         return members.size() * INTERVAL_PER_PARTICIPANT_NANOS;
+    }
+
+    private Stream<Member> streamListedMembers() {
+        return members.values().stream().limit(MAX_LISTED_COUNT);
+    }
+
+    private void advanceListedSelections() {
+        streamListedMembers().forEach(this::advanceSelection);
+        advancedSeq = getSeq();
     }
 
     private void advanceSelection(Member member) {

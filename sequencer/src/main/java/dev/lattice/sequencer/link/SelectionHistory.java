@@ -35,6 +35,7 @@ final class SelectionHistory {
 
     private final List<Movement> movements = new ArrayList<>();
     private long seq;
+    private long transformCount;
 
     SelectionHistory(long seq) {
         this.seq = seq;
@@ -42,6 +43,11 @@ final class SelectionHistory {
 
     long getSeq() {
         return seq;
+    }
+
+    /** Returns how often a selection has been moved through an entry. */
+    long getTransformCount() {
+        return transformCount;
     }
 
     /** Adds the encoded entry that follows {@link #getSeq}, or returns false if it has too many components. */
@@ -89,6 +95,7 @@ final class SelectionHistory {
         }
         int anchor = hasTyped ? movements.get(index - 1).endIndex() : selection.anchor();
         int head = hasTyped ? anchor : selection.head();
+        transformCount += movements.size() - index;
         for (; index < movements.size(); index++) {
             anchor = movements.get(index).transformIndex(anchor);
             head = movements.get(index).transformIndex(head);

@@ -95,6 +95,60 @@ class ParticipantListTest {
                 .startsWith(createParticipant("user-50", 1, 0, 0));
     }
 
+    @Test
+    void entryCostDoesNotGrowWithAudience() {
+        addViewers(20_000);
+
+        long maxTransformCount = 0;
+        for (int count = 0; count < 7_500; count++) {
+            long previousCount = list.getTransformCount();
+            addEntry("typist", Delta.insertAt(0, "x"));
+            maxTransformCount = Math.max(maxTransformCount, list.getTransformCount() - previousCount);
+            runMillis(1);
+        }
+        // A gateway reports all of its connections again after a resubscription.
+        long countBeforeReports = list.getTransformCount();
+        for (int index = ParticipantList.MAX_LISTED_COUNT; index < 20_000; index++) {
+            list.applyReports(
+                    second,
+                    List.of(createParticipant("viewer-" + index, 6_000, 9, 9).toBytes()));
+        }
+
+        assertThat(maxTransformCount).isLessThanOrEqualTo(64L * ParticipantList.MAX_LISTED_COUNT);
+        assertThat(list.getTransformCount())
+                .isEqualTo(countBeforeReports)
+                .isLessThanOrEqualTo(7_500L * ParticipantList.MAX_LISTED_COUNT);
+        assertThat(decodeParticipants(list.encodeParticipants()))
+                .hasSize(ParticipantList.MAX_LISTED_COUNT)
+                .allMatch(viewer -> viewer.seq() == 7_501 && viewer.anchor() == 7_505 && !viewer.needsReport());
+    }
+
+    @Test
+    void newlyListedParticipantHasCurrentSelectionOrIsAskedForReport() {
+        addViewers(ParticipantList.MAX_LISTED_COUNT + 2);
+        for (int count = 0; count < 10; count++) {
+            runMillis(1_000);
+            addEntry("typist", Delta.insertAt(0, "x"));
+        }
+        reportParticipant(first, createParticipant("viewer-1001", 10, 7, 8));
+
+        reportParticipant(first, createParticipant("viewer-0", 1, 0, 0).createDeparture());
+        reportParticipant(first, createParticipant("viewer-1", 1, 0, 0).createDeparture());
+        runMillis(5_000);
+
+        assertThat(decodeParticipants(list.encodeParticipants()))
+                .endsWith(
+                        new Participant("viewer-1000", "client", "Name", true, 1, 5, 5, true),
+                        createParticipant("viewer-1001", 11, 8, 9));
+    }
+
+    private void addViewers(int viewerCount) {
+        for (int index = 0; index < viewerCount; index++) {
+            list.applyReports(
+                    first, List.of(createParticipant("viewer-" + index, 1, 5, 5).toBytes()));
+        }
+    }
+
     private void reportParticipant(Subscription source, Participant participant) {
         list.applyReports(source, List.of(participant.toBytes()));
         runMillis(10);
