@@ -70,6 +70,11 @@ public final class Authenticator {
         return Math.max(0, grant.expiresAtMillis()) - clock.getTimeMillis();
     }
 
+    /** Returns the time that tokens are checked against. */
+    public long getTimeMillis() {
+        return clock.getTimeMillis();
+    }
+
     private void deliverGrant(Grant grant, Consumer<Grant> onGranted, Consumer<RefusalException> onRefused) {
         try {
             requireValidNow(grant);

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,9 +172,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         sessions.remove(session.getConnectionId());
         waitingSessions.remove(session);
         snapshots.removeSession(session);
+        fetcher.removeWaiter(session);
         if (reader != null) {
             fanOut.removeReader(reader);
-            fetcher.removeReader(reader);
             reader.close();
         }
         if (sessions.isEmpty() && outageStartNanos != NONE) {
@@ -189,7 +190,17 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     }
 
     void fetchEntries(StreamReader reader) {
-        fetcher.addReader(reader);
+        fetcher.addWaiter(reader.getSession(), reader::getCursor, reader::sendBacklog);
+    }
+
+    /** Passes the first page after {@code afterSeq}, which must precede the head, to {@code onPage}, or fails {@code session}. */
+    void requestPage(ClientSession session, long afterSeq, Consumer<EntryCache.Page> onPage) {
+        EntryCache.Page page = cache.readPage(afterSeq, headSeq);
+        if (page == null) {
+            fetcher.addWaiter(session, () -> afterSeq, () -> requestPage(session, afterSeq, onPage));
+        } else {
+            onPage.accept(page);
+        }
     }
 
     List<StreamReader> getReaders() {

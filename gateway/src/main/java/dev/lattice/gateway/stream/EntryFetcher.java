@@ -5,9 +5,10 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Reads the entries that a document's readers miss in its cache, with one request at a time for all of them. */
 final class EntryFetcher {
@@ -15,10 +16,12 @@ final class EntryFetcher {
     /** Waiting readers within this many entries of the first share its request. */
     private static final int SHARED_FETCH_DISTANCE = 5_000;
 
+    private record Waiter(ClientSession session, LongSupplier cursor, Runnable onCached) {}
+
     private final StreamContext context;
     private final DocumentStream stream;
     private final EntryCache cache;
-    private final Set<StreamReader> waitingReaders = new LinkedHashSet<>();
+    private final Map<ClientSession, Waiter> waiters = new LinkedHashMap<>();
     private boolean fetching;
 
     EntryFetcher(StreamContext context, DocumentStream stream, EntryCache cache) {
@@ -27,30 +30,30 @@ final class EntryFetcher {
         this.cache = cache;
     }
 
-    /** Calls {@link StreamReader#sendBacklog} once the entry after the reader's cursor is cached. */
-    void addReader(StreamReader reader) {
-        waitingReaders.add(reader);
+    /** Runs {@code onCached} once the entry after {@code cursor} is cached, or fails {@code session}. */
+    void addWaiter(ClientSession session, LongSupplier cursor, Runnable onCached) {
+        waiters.put(session, new Waiter(session, cursor, onCached));
         startFetch();
     }
 
-    void removeReader(StreamReader reader) {
-        waitingReaders.remove(reader);
+    void removeWaiter(ClientSession session) {
+        waiters.remove(session);
     }
 
     private void startFetch() {
-        if (fetching || waitingReaders.isEmpty()) {
+        if (fetching || waiters.isEmpty()) {
             return;
         }
-        StreamReader firstReader = waitingReaders.iterator().next();
-        long firstCursor = firstReader.getCursor();
-        long afterSeq = waitingReaders.stream()
-                .mapToLong(StreamReader::getCursor)
+        Waiter firstWaiter = waiters.values().iterator().next();
+        long firstCursor = firstWaiter.cursor().getAsLong();
+        long afterSeq = waiters.values().stream()
+                .mapToLong(waiter -> waiter.cursor().getAsLong())
                 .filter(cursor -> cursor >= firstCursor - SHARED_FETCH_DISTANCE)
                 .min()
                 .orElseThrow();
         int count = (int) Math.min(cache.findGapEnd(afterSeq, stream.getHeadSeq()) - afterSeq, MAX_FETCH_COUNT);
         fetching = true;
-        String user = firstReader.getSession().getUser();
+        String user = firstWaiter.session().getUser();
         Job job;
         try {
             job = context.budget().startJob(user, 0);
@@ -63,7 +66,7 @@ final class EntryFetcher {
                         job,
                         stream.getDocumentId(),
                         new DocumentRequest.ReadEntries(afterSeq, count),
-                        () -> !waitingReaders.isEmpty(),
+                        () -> !waiters.isEmpty(),
                         response -> {
                             // The page goes to the entry cache, which has its own bound.
                             job.close();
@@ -76,10 +79,7 @@ final class EntryFetcher {
             return;
         }
         if (response instanceof DocumentResponse.Failure failure) {
-            ClientSession.failWaiters(
-                    waitingReaders.stream().map(StreamReader::getSession).toList(),
-                    user,
-                    new RefusalException(failure));
+            ClientSession.failWaiters(List.copyOf(waiters.keySet()), user, new RefusalException(failure));
             fetching = false;
             startFetch();
             return;
@@ -98,10 +98,9 @@ final class EntryFetcher {
         context.metrics().fetchedEntries.increment(page.entries().size());
         cache.addEntries(page.firstSeq(), page.entries());
         // A reader that misses again goes to the end of the queue, so a long catch-up does not starve short ones.
-        for (StreamReader reader : List.copyOf(waitingReaders)) {
-            if (cache.contains(reader.getCursor() + 1)) {
-                waitingReaders.remove(reader);
-                reader.sendBacklog();
+        for (Waiter waiter : List.copyOf(waiters.values())) {
+            if (cache.contains(waiter.cursor().getAsLong() + 1) && waiters.remove(waiter.session()) != null) {
+                waiter.onCached().run();
             }
         }
         fetching = false;
