@@ -74,6 +74,11 @@ paths:
       operationId: deleteDocument
       summary: Deletes the document and its history permanently. Safe to repeat.
       x-required-role: admin
+      parameters:
+        - name: frozenSeq
+          in: query
+          description: The `seq` of the document's freeze. A frozen document is deleted only with it.
+          schema: { $ref: "#/components/schemas/Seq" }
       responses:
         "200":
           description: The deletion is saved.

@@ -44,9 +44,10 @@ export class BaseClient implements Client {
     return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body, signal });
   }
 
-  async deleteDocument(id: string): Promise<void> {
+  async deleteDocument(id: string, { frozenSeq }: { frozenSeq?: number } = {}): Promise<void> {
     requireDocumentId(id);
-    await this.requestJson(`/v1/documents/${id}`, { method: "DELETE" });
+    const query = frozenSeq === undefined ? "" : `?frozenSeq=${encodeURIComponent(frozenSeq)}`;
+    await this.requestJson(`/v1/documents/${id}${query}`, { method: "DELETE" });
   }
 
   getHistory(id: string, generation?: number): DocumentHistory {

@@ -250,8 +250,11 @@ export interface Client {
     content?: string | DeltaLike,
     options?: AbortOptions,
   ): Promise<{ id: string; seq: number }>;
-  /** Deletes the document and its history permanently. Needs the role "admin". */
-  deleteDocument(id: string): Promise<void>;
+  /**
+   * Deletes the document and its history permanently. Needs the role "admin". A frozen document also needs `frozenSeq`,
+   * the `seq` of its freeze.
+   */
+  deleteDocument(id: string, options?: { frozenSeq?: number }): Promise<void>;
   /**
    * Returns the versions, freeze and export of a document, which need not be open. With `generation`, every method
    * rejects with `generation_mismatch` once the document has another one.

@@ -80,6 +80,16 @@ it("sends one idempotency key with all attempts of a write, and another with the
   expect(keys[2]).not.toBe(keys[0]);
 });
 
+it("names the freeze in the deletion of a frozen document", async () => {
+  const urls: unknown[] = [];
+  const server = await startServer((response) => {
+    urls.push(response.req.url);
+    response.writeHead(200, JSON_HEADERS).end("{}");
+  });
+  await new LatticeClient({ urls: server.urls, token: "secret" }).deleteDocument("deal", { frozenSeq: 7 });
+  expect(urls).toEqual(["/v1/documents/deal?frozenSeq=7"]);
+});
+
 it("reports an unknown outcome if only the retry of a write is refused for its token", async () => {
   const refusal: [number, object] = [401, { code: "token_expired" }];
   const { urls } = await startServer([503, { code: "unavailable" }], refusal, refusal);

@@ -151,6 +151,9 @@ class HistoryClusterTest {
                 .isEqualTo("document_frozen");
         assertThat(getCode(cluster.sendRequest("POST", "signed/restore", "{\"seq\":1,\"baseSeq\":2}")))
                 .isEqualTo("document_frozen");
+        assertThat(getCode(cluster.sendRequest("DELETE", "signed", ""))).isEqualTo("document_frozen");
+        call("DELETE", "signed?frozenSeq=2", "");
+        assertThat(getCode(cluster.sendRequest("GET", "signed/freeze", ""))).isEqualTo("document_deleted");
         assertThat(getCode(cluster.sendRequest("GET", "deleted?seq=1", ""))).isEqualTo("document_deleted");
         assertThat(getCode(cluster.sendRequest("PUT", "deleted", ""))).isEqualTo("document_deleted");
         call("DELETE", "deleted", "");

@@ -64,6 +64,39 @@ class DeletionTest {
     }
 
     @Test
+    void deletesFrozenDocumentOnlyIfRequestNamesItsFreeze() {
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new Delete("user", 2))))
+                .isEqualTo(ErrorCode.SEQ_MISMATCH);
+        gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("user", 2));
+        fixture.log.failOver(0);
+
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new Delete("user", 0))))
+                .isEqualTo(ErrorCode.DOCUMENT_FROZEN);
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new Delete("user", 1))))
+                .isEqualTo(ErrorCode.SEQ_MISMATCH);
+        assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.ReadFreeze()))
+                .isInstanceOf(DocumentResponse.Frozen.class);
+
+        assertThat(gateway.call(DOCUMENT_ID, new Delete("user", 2))).isEqualTo(new Committed(0));
+        assertThat(gateway.call(DOCUMENT_ID, new Delete("user", 2))).isEqualTo(new Committed(0));
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.ReadFreeze())))
+                .isEqualTo(ErrorCode.DOCUMENT_DELETED);
+    }
+
+    @Test
+    void refusesDeletionBehindUncommittedFreeze() {
+        fixture.log.commitsEntries = false;
+        long freezeRequestId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("user", 2));
+        fixture.runForMillis(100);
+        long deletionRequestId = gateway.sendRequest(DOCUMENT_ID, new Delete());
+        fixture.runForMillis(100);
+        fixture.log.commitsEntries = true;
+
+        assertThat(gateway.awaitResponse(freezeRequestId)).isInstanceOf(DocumentResponse.Frozen.class);
+        assertThat(getErrorCode(gateway.awaitResponse(deletionRequestId))).isEqualTo(ErrorCode.DOCUMENT_FROZEN);
+    }
+
+    @Test
     void endsSubscriptionsAndLeavesOnlyTombstone() {
         gateway.createDocument(DOCUMENT_ID + "-2", "kept\n");
         gateway.subscribe(DOCUMENT_ID);
@@ -108,7 +141,7 @@ class DeletionTest {
             fixture.log.commitsEntries = false;
             long freezeRequestId = gateway.sendRequest(documentId, new DocumentRequest.Freeze("user", 1));
             fixture.runForMillis(100);
-            gateway.sendRequest(documentId, new Delete());
+            gateway.sendRequest(documentId, new Delete("user", 1));
             fixture.runForMillis(100);
             fixture.log.commitsEntries = true;
             responses.add(gateway.awaitResponse(freezeRequestId));

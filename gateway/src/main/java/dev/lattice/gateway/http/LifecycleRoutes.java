@@ -39,7 +39,8 @@ final class LifecycleRoutes {
                     0,
                     call -> call.requestOwner(new DocumentRequest.ReadFreeze(), DocumentResponse.Frozen.class)
                             .thenCompose(freeze -> describeFreeze(call, freeze))),
-            new ApiRoute("DELETE", "/v1/documents/{id}", Role.ADMIN, 0, LifecycleRoutes::deleteDocument));
+            new ApiRoute("DELETE", "/v1/documents/{id}", Role.ADMIN, 0, LifecycleRoutes::deleteDocument)
+                    .withQueryParameters("frozenSeq"));
 
     private LifecycleRoutes() {}
 
@@ -137,7 +138,9 @@ final class LifecycleRoutes {
     }
 
     private static CompletableFuture<ApiResponse> deleteDocument(ApiCall call) {
-        return call.requestWrite(new DocumentRequest.Delete(), DocumentResponse.Committed.class)
+        var request = new DocumentRequest.Delete(
+                call.getGrant().user(), call.findQueryNumber("frozenSeq", 1).orElse(0));
+        return call.requestWrite(request, DocumentResponse.Committed.class)
                 .thenApply(deleted ->
                         ApiResponse.createJson(200, json -> json.writeStringField("id", call.getDocumentId())));
     }

@@ -67,7 +67,8 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ResolveConflict.TYPE ->
                 new ResolveConflict(fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
             case ListConflicts.TYPE -> new ListConflicts(fields.readString());
-            case Delete.TYPE -> new Delete();
+            case Delete.TYPE ->
+                fields.hasRemaining() ? new Delete(fields.readString(), fields.readVarint()) : new Delete();
             case Revoke.TYPE ->
                 new Revoke(
                         Revocation.readFrom(fields),
@@ -402,9 +403,17 @@ public sealed interface DocumentRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {}
     }
 
-    /** Deletes the document. Answered by {@code Committed} with {@code seq} 0, also if it was already deleted. */
-    record Delete() implements DocumentRequest {
+    /**
+     * Deletes the document. Answered by {@code Committed} with {@code seq} 0, also if it was already deleted.
+     *
+     * @param frozenSeq the version at which the document is frozen, or 0 if it is not. Release 0.4.0 omits both fields
+     */
+    record Delete(String user, long frozenSeq) implements DocumentRequest {
         public static final int TYPE = 23;
+
+        public Delete() {
+            this("", 0);
+        }
 
         @Override
         public int getType() {
@@ -412,7 +421,9 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
 
         @Override
-        public void writeFields(ByteWriter writer) {}
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(user).writeVarint(frozenSeq);
+        }
     }
 
     /**

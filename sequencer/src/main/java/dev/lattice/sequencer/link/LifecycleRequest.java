@@ -10,9 +10,12 @@ import dev.lattice.store.FreezeStamp;
 import dev.lattice.store.LogRecord;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Names a version of a document, freezes it or deletes it. Each is one log record without a number, and safe to repeat. */
 record LifecycleRequest(ServiceContext context, DocumentLog document, Responder respond) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleRequest.class);
     private static final DocumentResponse DELETED = new DocumentResponse.Committed(0);
 
     /** Confirms the epoch before {@code action}, so that a refusal never rests on a deposed owner's state. */
@@ -28,7 +31,8 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                         respond::accept);
     }
 
-    static void handleDeletion(ServiceContext context, String documentId, Responder respond) {
+    static void handleDeletion(
+            ServiceContext context, String documentId, DocumentRequest.Delete request, Responder respond) {
         handleRequest(
                 context,
                 documentId,
@@ -39,7 +43,7 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                                                 && failure.code() == ErrorCode.DOCUMENT_DELETED
                                         ? DELETED
                                         : response)),
-                LifecycleRequest::deleteDocument);
+                lifecycle -> lifecycle.deleteDocument(request));
     }
 
     void nameAuthor(DocumentRequest.NameAuthor request) {
@@ -96,13 +100,36 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                         : new DocumentResponse.Frozen(document.getCommittedSeq(), stamp.user(), stamp.timeMillis()));
     }
 
-    private void deleteDocument() {
+    private void deleteDocument(DocumentRequest.Delete request) {
         Runnable onDeleted = () -> respond.accept(DELETED);
         if (document.isDeletionAppended()) {
             awaitCommit(onDeleted);
+        } else if (request.frozenSeq() != (document.isFreezeAppended() ? document.getAssignedSeq() : 0)) {
+            // A failover may yet lose the freeze.
+            awaitCommit(() -> refuseDeletion(request.frozenSeq()));
+        } else if (!document.canAppend()) {
+            respond.accept(Failures.createBacklogFull());
         } else {
+            // This precedes the commit, which can outlive this process.
+            LOGGER.info(
+                    "Deleting document={} for user={}, frozenSeq={}",
+                    document.getDocumentId(),
+                    request.user(),
+                    request.frozenSeq());
             appendRecord(new LogRecord.Deletion(document.getDocumentId()), onDeleted);
         }
+    }
+
+    private void refuseDeletion(long frozenSeq) {
+        respond.accept(
+                frozenSeq == 0
+                        ? Failures.createPermanent(
+                                ErrorCode.DOCUMENT_FROZEN,
+                                "Document " + document.getDocumentId()
+                                        + " is frozen; its deletion requires frozenSeq, the seq of its freeze")
+                        : Failures.createPermanent(
+                                ErrorCode.SEQ_MISMATCH,
+                                "Document " + document.getDocumentId() + " is not frozen at frozenSeq=" + frozenSeq));
     }
 
     private void refuseFreeze(long reviewedSeq, long latestSeq) {

@@ -150,8 +150,8 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ListConflicts list) {
             ConflictRequest.handleRequest(
                     context, documentId, respond, conflicts -> conflicts.listConflicts(list.user()));
-        } else if (request instanceof DocumentRequest.Delete) {
-            LifecycleRequest.handleDeletion(context, documentId, respond);
+        } else if (request instanceof DocumentRequest.Delete delete) {
+            LifecycleRequest.handleDeletion(context, documentId, delete, respond);
         } else if (request instanceof DocumentRequest.Revoke revoke) {
             context.revocations()
                     .storeRevocation(

@@ -12,7 +12,7 @@ record LifecycleUser(ScheduleContext context, RequestSender sender, DocumentHist
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(6);
 
     void start() {
-        scheduleStep(context.getRandom().nextBoolean() ? () -> freezeDocument(true) : this::deleteDocument);
+        scheduleStep(context.getRandom().nextBoolean() ? () -> freezeDocument(true) : () -> deleteDocument(0));
     }
 
     private void freezeDocument(boolean refusesConflicts) {
@@ -21,14 +21,14 @@ record LifecycleUser(ScheduleContext context, RequestSender sender, DocumentHist
                 history, new DocumentRequest.Freeze(user, history.getRevealedSeq(), refusesConflicts), response -> {
                     boolean staysStrict = refusesConflicts && !RequestCheck.hasCode(response, ErrorCode.OPEN_CONFLICTS);
                     scheduleStep(
-                            response instanceof DocumentResponse.Frozen
-                                    ? this::deleteDocument
+                            response instanceof DocumentResponse.Frozen frozen
+                                    ? () -> deleteDocument(frozen.seq())
                                     : () -> freezeDocument(staysStrict));
                 });
     }
 
-    private void deleteDocument() {
-        sender.sendRequest(history, new DocumentRequest.Delete(), response -> {});
+    private void deleteDocument(long frozenSeq) {
+        sender.sendRequest(history, new DocumentRequest.Delete("deleter", frozenSeq), response -> {});
     }
 
     private void scheduleStep(Runnable step) {
