@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetriedWriteTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -78,6 +80,23 @@ class RetriedWriteTest {
 
         nameVersion("alice", "Draft", "a");
         assertThat(listKeys().get(6)).isEqualTo(listKeys().get(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            POST | /freeze | {"seq":2,"ignoreConflicts":["1","2"]} | { "ignoreConflicts": ["2", "1"], "seq": 2 }
+            POST | /freeze | {"seq":2} | {"seq":2,"ignoreConflicts":false}
+            PUT | /versions/1/name | {"name":"A"} | {"name": "\\u0041"}
+            POST | /edits | {"clientId":"c","clientSeq":1,"baseSeq":1,"delta":{"ops":[{"delete":1}]}} \
+                | {"delta": {"ops": [{"delete": 1}]}, "baseSeq": 1, "clientSeq": 1, "clientId": "c"}
+            """)
+    void keepsKeyIfRetrySpellsItsJsonDifferently(String method, String subpath, String body, String equalBody) {
+        for (String attempt : List.of(body, equalBody)) {
+            fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.SEQ_MISMATCH, "mismatch", 0));
+            assertThat(sendRequest("alice", method, subpath, attempt, "a")).isEqualTo(409);
+        }
+
+        assertThat(listKeys()).hasSize(2).containsOnly(listKeys().get(0));
     }
 
     @Test

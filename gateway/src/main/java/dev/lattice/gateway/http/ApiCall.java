@@ -43,9 +43,6 @@ public final class ApiCall {
     /** Decoding this much takes some tens of megabytes at worst. */
     private static final int MAX_GENERAL_BYTES = 1 << 20;
 
-    /** Covers every request but an edit or a creation, whose content the owner compares itself. */
-    private static final int MAX_HASHED_REQUEST_BYTES = 16 << 10;
-
     private static final long BUSY_TIMEOUT_MILLIS = 5_000;
 
     private final RequestClient requests;
@@ -97,8 +94,9 @@ public final class ApiCall {
      * Returns a key that only a repetition of this call shares: one with the same user, Idempotency-Key, method, target and body.
      *
      * @param step distinguishes the requests that one call sends to the owner
+     * @param parsedBody an encoding of the body's values, which does not depend on the JSON's spacing, order or escapes
      */
-    RequestKey createRequestKey(int step) {
+    RequestKey createRequestKey(int step, byte[] parsedBody) {
         if (!hasIdempotencyKey()) {
             return new RequestKey(random.nextLong(), random.nextLong());
         }
@@ -111,7 +109,7 @@ public final class ApiCall {
                 .writeString(new TreeMap<>(query).toString())
                 .writeVarint(step)
                 .toByteArray());
-        digest.update(body.copyRange(0, MAX_HASHED_REQUEST_BYTES));
+        digest.update(parsedBody);
         return RequestKey.readFrom(new ByteReader(digest.digest()));
     }
 
@@ -241,7 +239,30 @@ public final class ApiCall {
         }
         byte[] encoded = addGeneration(request).toBytes();
         return sendRequest(
-                new DocumentRequest.Keyed(createRequestKey(request.getType()), encoded), () -> false, responseType);
+                new DocumentRequest.Keyed(createRequestKey(request.getType(), encodeBodyValues(request)), encoded),
+                () -> false,
+                responseType);
+    }
+
+    /** Omits the author's name, which comes from the token, and all of an edit but its ID and base. */
+    private static byte[] encodeBodyValues(DocumentRequest request) {
+        if (request instanceof DocumentRequest.SubmitEdit edit) {
+            return new ByteWriter()
+                    .writeString(edit.clientId())
+                    .writeVarint(edit.clientSeq())
+                    .writeVarint(edit.baseSeq())
+                    .toByteArray();
+        }
+        if (request instanceof DocumentRequest.Freeze freeze) {
+            return new DocumentRequest.Freeze(
+                            "",
+                            freeze.seq(),
+                            freeze.refusesConflicts(),
+                            "",
+                            freeze.acceptedConflictIds().stream().sorted().toList())
+                    .toBytes();
+        }
+        return request.toBytes();
     }
 
     private DocumentRequest addGeneration(DocumentRequest request) {

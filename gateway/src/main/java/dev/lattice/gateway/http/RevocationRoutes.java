@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,7 +35,8 @@ final class RevocationRoutes {
                         new DocumentRequest.Revoke(
                                 new Revocation(user, call.getDocumentId(), call.getStartMillis()),
                                 requester,
-                                List.of(call.createRequestKey(DocumentRequest.Revoke.TYPE)
+                                List.of(call.createRequestKey(
+                                                DocumentRequest.Revoke.TYPE, user.getBytes(StandardCharsets.UTF_8))
                                         .highBits())),
                         DocumentResponse.Committed.class))
                 // A sequencer of release 0.3.0 answers 0.
