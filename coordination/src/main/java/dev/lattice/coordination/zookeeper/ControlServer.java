@@ -1,11 +1,27 @@
 package dev.lattice.coordination.zookeeper;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
-import dev.lattice.runtime.netty.ClusterCredentials;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import dev.lattice.runtime.netty.NettyTransport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,11 +34,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A coordinator's HTTP endpoint for its peers and for operators. It works while ZooKeeper does not. */
+/**
+ * A coordinator's HTTP endpoint for its peers and for operators. It works while ZooKeeper does not. The JDK's
+ * HTTPS server is not used, because it resolves the name of each client.
+ */
 final class ControlServer implements AutoCloseable {
     static final String REPORT_PATH = "/v1/report";
     static final String DATABASE_PATH = "/v1/database";
@@ -34,10 +52,11 @@ final class ControlServer implements AutoCloseable {
     private static final int THREAD_COUNT = 8;
     private static final int MAX_QUEUED_REQUESTS = 256;
     private static final int MAX_BODY_BYTES = 4_096;
+    private static final int IDLE_TIMEOUT_SECONDS = 30;
 
     private final Ensemble ensemble;
     private final MemberSupervisor supervisor;
-    private final HttpServer server;
+    private final NettyEventLoop loop = new NettyEventLoop("coordinator-control-io");
     private final ExecutorService executor = new ThreadPoolExecutor(
             THREAD_COUNT,
             THREAD_COUNT,
@@ -50,47 +69,68 @@ final class ControlServer implements AutoCloseable {
         this.ensemble = ensemble;
         this.supervisor = supervisor;
 
-        var address = new InetSocketAddress(self.host(), self.getControlPort());
-        server = ensemble.credentials() == null
-                ? HttpServer.create(address, 0)
-                : createSecureServer(address, ensemble.credentials());
-        server.setExecutor(executor);
-        server.createContext("/", this::handleExchange);
-        server.start();
+        SslContext tls =
+                ensemble.credentials() == null ? null : ensemble.credentials().createServerContext();
+        ChannelFuture binding = new ServerBootstrap()
+                .group(loop.getNettyLoop())
+                .channel(NettyTransport.getServerChannelClass())
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new HttpServerCodec(),
+                                        new HttpServerKeepAliveHandler(),
+                                        new HttpObjectAggregator(MAX_BODY_BYTES),
+                                        new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                                        new RequestHandler());
+                    }
+                })
+                .bind(new InetSocketAddress(self.host(), self.getControlPort()))
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new IOException(binding.cause().getMessage(), binding.cause());
+        }
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        loop.close();
         executor.shutdown();
     }
 
-    private static HttpServer createSecureServer(InetSocketAddress address, ClusterCredentials credentials)
-            throws IOException {
-        var configurator = new HttpsConfigurator(ZooKeeperTls.createContext(credentials)) {
-            @Override
-            public void configure(HttpsParameters parameters) {
-                SSLParameters sslParameters = getSSLContext().getDefaultSSLParameters();
-                sslParameters.setProtocols(new String[] {ZooKeeperTls.PROTOCOL});
-                sslParameters.setNeedClientAuth(true);
-                parameters.setSSLParameters(sslParameters);
+    private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (request.decoderResult().isFailure()) {
+                context.close();
+                return;
             }
-        };
-        HttpsServer secureServer = HttpsServer.create(address, 0);
-        secureServer.setHttpsConfigurator(configurator);
-        return secureServer;
+            String route = request.method() + " " + request.uri();
+            byte[] body = ByteBufUtil.getBytes(request.content());
+            executor.execute(() -> context.writeAndFlush(createResponse(executeRequest(route, body))));
+        }
+
+        /** A refused certificate, a timeout or a full queue. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOGGER.debug("Closing a control connection: {}", cause.toString());
+            context.close();
+        }
     }
 
-    private void handleExchange(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            int status = executeRequest(
-                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath(),
-                    exchange.getRequestBody().readNBytes(MAX_BODY_BYTES));
-            byte[] body = Json.encodeValue(supervisor.getReport());
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
-        }
+    private FullHttpResponse createResponse(int status) {
+        byte[] body = Json.encodeValue(supervisor.getReport());
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return response;
     }
 
     private int executeRequest(String route, byte[] body) {
