@@ -82,6 +82,9 @@ record ClusterStatus(
             if (report == null || !report.state().isServing()) {
                 problems.add("Coordinator " + member + " is " + state + (report == null ? "" : ": " + report.detail()));
             }
+            if (report != null && report.diskFailing()) {
+                problems.add("Coordinator " + member + " has a stalled or failing disk; restart no other coordinator");
+            }
         }
         cluster.findMissingNodes().forEach(nodeId -> problems.add("Sequencer " + nodeId + " is missing"));
         cluster.nodes().values().stream()

@@ -9,7 +9,6 @@ import dev.lattice.runtime.netty.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,7 +56,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 dataDirectory,
                 PlacementSettings.DEFAULTS.withReplaceAfter(replaceAfter));
         CoordinatorNode node = CoordinatorNode.start(settings, new NettyEventLoop("placement"), process.getMetrics());
-        process.runUntilSignal(() -> node.isReady() ? Optional.empty() : Optional.of("it is in no quorum"), node);
+        process.runUntilSignal(node::findUnreadyReason, node);
         return 0;
     }
 }

@@ -62,6 +62,24 @@ class AdminDecisionsTest {
     }
 
     @Test
+    void servingCoordinatorWithStalledDiskIsNotHealthy() {
+        var report = new MemberReport(List.of(COORDINATOR), State.LEADING, null, "").withDiskFailing(true);
+
+        ClusterStatus status = ClusterStatus.summarize(
+                List.of(COORDINATOR),
+                Map.of(COORDINATOR, report),
+                new ClusterView(new TreeMap<>(), List.of()),
+                4,
+                null);
+
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.problems())
+                .singleElement()
+                .asString()
+                .contains(COORDINATOR + " has a stalled or failing disk");
+    }
+
+    @Test
     void namesNodesThatUnservedShardWaitsFor() {
         addShard("a", "b", "c");
         addLiveNode("a", List.of(), List.of());

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 
 /** A coordinator: a ZooKeeper member, its control endpoint, and placement while it is ZooKeeper's leader. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -38,16 +39,31 @@ public final class CoordinatorNode implements AutoCloseable {
         Gauge.builder("lattice.coordination.zookeeper.leader", () -> node.isLeader() ? 1 : 0)
                 .description("1 on the coordinator that leads and runs placement")
                 .register(metrics);
-        Gauge.builder("lattice.coordination.zookeeper.serving", () -> node.isReady() ? 1 : 0)
+        Gauge.builder(
+                        "lattice.coordination.zookeeper.serving",
+                        () -> node.supervisor.getReport().state().isServing() ? 1 : 0)
                 .description("1 while this coordinator is synchronized with a quorum")
+                .register(metrics);
+        Gauge.builder(
+                        "lattice.coordination.disk.healthy",
+                        () -> node.supervisor.getReport().diskFailing() ? 0 : 1)
+                .description("0 while this coordinator's disk stalls or fails")
                 .register(metrics);
         loop.execute(() -> new Placement(loop, node.store, settings.placement(), metrics, node::isLeader).start());
         return node;
     }
 
-    /** Returns whether this member is synchronized with a quorum, so that another one may be stopped. */
+    /** Returns whether this member is synchronized with a quorum and has a working disk, so that another one may be stopped. */
     public boolean isReady() {
-        return supervisor.getReport().state().isServing();
+        return findUnreadyReason().isEmpty();
+    }
+
+    public Optional<String> findUnreadyReason() {
+        MemberReport report = supervisor.getReport();
+        if (report.diskFailing()) {
+            return Optional.of("its disk is stalled or failing");
+        }
+        return report.state().isServing() ? Optional.empty() : Optional.of("it is in no quorum");
     }
 
     public boolean isLeader() {

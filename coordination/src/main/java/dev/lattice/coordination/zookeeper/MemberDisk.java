@@ -4,6 +4,7 @@ import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +48,12 @@ final class MemberDisk implements AutoCloseable {
     /** Returns the cluster of the database as {@link #recoverDatabase} last found it. */
     long getClusterId() {
         return clusterId;
+    }
+
+    /** Writes one byte that nothing reads, to test the disk. Thread-safe. */
+    void syncLockFile() throws IOException {
+        lockFile.write(ByteBuffer.allocate(1), 0);
+        lockFile.force(false);
     }
 
     Path getDatabaseDirectory() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail what it is waiting for, if anything
  * @param clusterId of its database; {@link ClusterIdentity#UNKNOWN_ID} if that has no cluster, or its release predates the field
  * @param slowMembers the members that answer it much later than the others do
+ * @param diskFailing whether an fsync of its disk stalls or fails
  */
 public record MemberReport(
         List<MemberAddress> members,
@@ -22,7 +23,8 @@ public record MemberReport(
         String detail,
         NodeRelease release,
         long clusterId,
-        List<MemberAddress> slowMembers) {
+        List<MemberAddress> slowMembers,
+        boolean diskFailing) {
     /** A coordinator of feature level 1 reports no release, and one below level 4 no slow members. */
     public MemberReport {
         release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
@@ -37,7 +39,7 @@ public record MemberReport(
             String detail,
             NodeRelease release,
             long clusterId) {
-        this(members, state, position, detail, release, clusterId, List.of());
+        this(members, state, position, detail, release, clusterId, List.of(), false);
     }
 
     /** The report of this process, for a database without a cluster. */
@@ -71,6 +73,10 @@ public record MemberReport(
             int comparison = Long.compare(currentEpoch, other.currentEpoch);
             return comparison != 0 ? comparison : Long.compare(lastZxid, other.lastZxid);
         }
+    }
+
+    public MemberReport withDiskFailing(boolean isFailing) {
+        return new MemberReport(members, state, position, detail, release, clusterId, slowMembers, isFailing);
     }
 
     /** Returns whether the member is waiting with no data. */

@@ -50,8 +50,9 @@ final class MemberSupervisor implements AutoCloseable {
     private final ControlClient controlClient;
     private final ControlClient probeClient;
     private final MemberMonitor monitor;
+    private final DiskProbe diskProbe;
     private final ScheduledExecutorService monitorExecutor =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("coordinator-monitor", true));
+            Executors.newScheduledThreadPool(2, new DefaultThreadFactory("coordinator-monitor", true));
     private final EventLoop loop;
     private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
     private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -70,11 +71,13 @@ final class MemberSupervisor implements AutoCloseable {
         controlClient = new ControlClient(ensemble);
         probeClient = new ControlClient(ensemble);
         monitor = new MemberMonitor(self, probeClient::requestReport, System::nanoTime);
+        diskProbe = new DiskProbe(disk::syncLockFile, System::nanoTime);
         report = createReport(State.WAITING, disk.recoverDatabase(), "starting");
     }
 
     void start() {
         thread.start();
+        monitorExecutor.scheduleWithFixedDelay(diskProbe::probeDisk, 0, DiskProbe.INTERVAL_NANOS, TimeUnit.NANOSECONDS);
         monitorExecutor.scheduleWithFixedDelay(
                 () -> monitor.sampleMembers(ensemble.members()),
                 0,
@@ -82,8 +85,9 @@ final class MemberSupervisor implements AutoCloseable {
                 TimeUnit.NANOSECONDS);
     }
 
+    /** The disk's state is added here, because a stalled disk can block the thread that updates the report. */
     MemberReport getReport() {
-        return report;
+        return report.withDiskFailing(diskProbe.isFailing());
     }
 
     /** Gives an empty disk a database without records. Does nothing to any other disk. */
@@ -289,7 +293,14 @@ final class MemberSupervisor implements AutoCloseable {
     private MemberReport createReport(State state, @Nullable Position position, String detail) {
         long clusterId = server == null ? disk.getClusterId() : server.readClusterId();
         return new MemberReport(
-                ensemble.members(), state, position, detail, NodeRelease.CURRENT, clusterId, monitor.listSlowMembers());
+                ensemble.members(),
+                state,
+                position,
+                detail,
+                NodeRelease.CURRENT,
+                clusterId,
+                monitor.listSlowMembers(),
+                false);
     }
 
     private static boolean hasElapsed(long startNanos, Duration duration) {

@@ -91,7 +91,8 @@ class MemberMonitorTest {
                             "",
                             NodeRelease.CURRENT,
                             1,
-                            monitors.get(targetIndex).listSlowMembers());
+                            monitors.get(targetIndex).listSlowMembers(),
+                            false);
                     response.complete(targetIndex == stoppedIndex ? Optional.empty() : Optional.of(report));
                 });
         return response;
