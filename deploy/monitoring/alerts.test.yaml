@@ -309,3 +309,48 @@ tests:
           - exp_labels: {severity: warning, job: lattice, instance: n1}
             exp_annotations:
               summary: A gateway's clock differs from the sequencers'. Check its time synchronization.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_disk_healthy{job="lattice",instance="n1"}', values: 0x20}
+    alert_rule_test:
+      - alertname: LatticeCoordinatorDiskUnhealthy
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A coordinator's disk is stalled or failing. Restart no other coordinator.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_disk_healthy{job="lattice",instance="n1"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: LatticeCoordinatorDiskUnhealthy, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_certificate_remaining_seconds{job="lattice",instance="n1",certificate="client"}', values: 500000x20}
+    alert_rule_test:
+      - alertname: LatticeClientCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1, certificate: client}
+            exp_annotations:
+              summary: A gateway's TLS certificate expires within 7 days. Renew its files, and check the gateway's log.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_certificate_remaining_seconds{job="lattice",instance="n1",certificate="client"}', values: 700000x20}
+    alert_rule_test:
+      - {alertname: LatticeClientCertificateExpiring, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_certificate_remaining_seconds{job="lattice",instance="n1",certificate="cluster"}', values: 5000000x20}
+    alert_rule_test:
+      - alertname: LatticeCredentialsExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1, certificate: cluster}
+            exp_annotations:
+              summary: A node's cluster credentials expire within 60 days. Replace them as docs/security.md describes.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_certificate_remaining_seconds{job="lattice",instance="n1",certificate="cluster"}', values: 5300000x20}
+    alert_rule_test:
+      - {alertname: LatticeCredentialsExpiring, eval_time: 15m, exp_alerts: []}

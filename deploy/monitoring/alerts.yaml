@@ -32,6 +32,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A sequencer's disk is stalled, full or failing.
+      - alert: LatticeCoordinatorDiskUnhealthy
+        expr: lattice_coordination_disk_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A coordinator's disk is stalled or failing. Restart no other coordinator.
+      - alert: LatticeClientCertificateExpiring
+        expr: lattice_certificate_remaining_seconds{certificate="client"} < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway's TLS certificate expires within 7 days. Renew its files, and check the gateway's log.
+      - alert: LatticeCredentialsExpiring
+        expr: lattice_certificate_remaining_seconds{certificate="cluster"} < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A node's cluster credentials expire within 60 days. Replace them as docs/security.md describes.
       - alert: LatticeNodeDegraded
         expr: max(lattice_coordination_sequencers_degraded + lattice_coordination_gateways_degraded > 0)
         for: 2m

@@ -10,6 +10,8 @@ import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.protocol.cluster.MetadataTable;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Option;
         description =
                 "Shows the cluster's health, feature level, nodes and hot documents. Exits with 1 unless it is healthy.")
 final class StatusCommand implements Callable<Integer> {
+    private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(60);
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -32,7 +36,15 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterStatus status = fetchStatus(cluster.loadEnsemble());
+        Ensemble ensemble = cluster.loadEnsemble();
+        if (ensemble.credentials() != null) {
+            Instant expiry = ensemble.credentials().readExpiry();
+            if (Instant.now().plus(EXPIRY_WARNING_PERIOD).isAfter(expiry)) {
+                // Not a problem of the status, because their replacement needs rolling restarts of a healthy cluster.
+                System.err.println("Warning: the cluster's credentials are valid only until " + expiry);
+            }
+        }
+        ClusterStatus status = fetchStatus(ensemble);
         if (json) {
             System.out.println(
                     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));

@@ -3,6 +3,8 @@ package dev.lattice.cli.node;
 import ch.qos.logback.classic.LoggerContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.lattice.runtime.netty.Certificates;
+import dev.lattice.runtime.netty.ClusterCredentials;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -45,16 +48,18 @@ final class NodeProcess {
                         new ProcessorMetrics(),
                         new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(metrics));
-        // Without a timeout, a connection that sends half a request holds a thread forever. The JDK reads this once,
-        // for every HTTP server of the process.
+        ClusterCredentials credentials = options.loadCredentials();
+        Instant credentialsExpiry = credentials == null ? Instant.MAX : credentials.readExpiry();
+        Certificates.registerExpiryGauge(metrics, "cluster", () -> credentialsExpiry);
+        // Without a timeout, a connection that sends half a request holds a thread forever.
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
-        // Otherwise a response's body waits 40 ms for the acknowledgement of its headers, which coordinators would
-        // time.
-        System.setProperty("sun.net.httpserver.nodelay", "true");
         var server = HttpServer.create(new InetSocketAddress(options.bindHost, options.monitoringPort), 0);
         server.createContext("/healthz", exchange -> sendText(exchange, 200, "ok\n"));
         server.createContext("/readyz", exchange -> {
-            Optional<String> reason = findUnreadyReason.get();
+            // Open links outlive the credentials, but no new one can be made.
+            Optional<String> reason = Instant.now().isAfter(credentialsExpiry)
+                    ? Optional.of("its cluster credentials expired at " + credentialsExpiry)
+                    : findUnreadyReason.get();
             sendText(
                     exchange,
                     reason.isEmpty() ? 200 : 503,

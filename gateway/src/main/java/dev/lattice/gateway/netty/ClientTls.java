@@ -1,5 +1,7 @@
 package dev.lattice.gateway.netty;
 
+import dev.lattice.protocol.codec.Sha256;
+import dev.lattice.runtime.netty.Certificates;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -10,31 +12,39 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.security.cert.CertificateException;
+import java.time.Instant;
+import java.util.HexFormat;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** TLS for clients. Handshake signatures take about a millisecond each, so they run off the event loops. */
 final class ClientTls implements AutoCloseable {
     private static final int THREADS_PER_EVENT_LOOP = 2;
     private static final int MAX_QUEUED_TASKS_PER_THREAD = 64;
 
-    private final SslContext context;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientTls.class);
+
+    /** @param fileDigest identifies the contents of both files */
+    private record Identity(SslContext context, Instant expiry, String fileDigest) {}
+
+    private final GatewayConfig.TlsFiles files;
     private final ThreadPoolExecutor handshakeExecutor;
+    private volatile Identity identity;
+    private String lastWarning = "";
 
     ClientTls(GatewayConfig.TlsFiles files, int eventLoopCount) {
-        try {
-            context = SslContextBuilder.forServer(
-                            files.certificateChain().toFile(),
-                            files.privateKey().toFile())
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-            verifyHandshake(context);
-        } catch (SSLException | DecoderException exception) {
-            throw new IllegalArgumentException(
-                    "The TLS certificate and key are unreadable, do not match, or exceed 32 KiB: " + files, exception);
-        }
+        this.files = files;
+        identity = loadIdentity(files, null);
         int threadCount = THREADS_PER_EVENT_LOOP * eventLoopCount;
         handshakeExecutor = new ThreadPoolExecutor(
                 threadCount,
@@ -43,6 +53,60 @@ final class ClientTls implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 new DefaultThreadFactory("gateway-tls", true));
+    }
+
+    /**
+     * Uses changed files for new connections. Unusable ones change nothing, since a renewal replaces them one at a time.
+     * Blocks, and must not be called concurrently.
+     */
+    void reloadFiles() {
+        String warning;
+        try {
+            Identity loaded = loadIdentity(files, identity);
+            if (!loaded.equals(identity)) {
+                identity = loaded;
+                LOGGER.info("Loaded a TLS certificate that expires at {}", loaded.expiry());
+            }
+            warning = isExpired() ? "The TLS certificate expired at " + getExpiry() + ": " + files : "";
+        } catch (IllegalArgumentException exception) {
+            warning = exception.getMessage() + ". The previous certificate stays in use";
+        }
+        if (!warning.isEmpty() && !warning.equals(lastWarning)) {
+            LOGGER.warn("{}", warning);
+        }
+        lastWarning = warning;
+    }
+
+    Instant getExpiry() {
+        return identity.expiry();
+    }
+
+    boolean isExpired() {
+        return Instant.now().isAfter(getExpiry());
+    }
+
+    /** Returns {@code current} if the files are unchanged. */
+    private static Identity loadIdentity(GatewayConfig.TlsFiles files, @Nullable Identity current) {
+        try {
+            byte[] chain = Files.readAllBytes(files.certificateChain());
+            byte[] key = Files.readAllBytes(files.privateKey());
+            MessageDigest digest = Sha256.createDigest();
+            digest.update(chain);
+            String fileDigest = HexFormat.of().formatHex(digest.digest(key));
+            if (current != null && current.fileDigest().equals(fileDigest)) {
+                return current;
+            }
+            SslContext context = SslContextBuilder.forServer(
+                            new ByteArrayInputStream(chain), new ByteArrayInputStream(key))
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+            verifyHandshake(context);
+            // Only the leaf counts: clients may reach a root without the chain's other certificates.
+            return new Identity(context, Certificates.readExpiries(chain).get(0), fileDigest);
+        } catch (IOException | CertificateException | DecoderException | IllegalArgumentException exception) {
+            throw new IllegalArgumentException(
+                    "The TLS certificate and key are unreadable, do not match, or exceed 32 KiB: " + files, exception);
+        }
     }
 
     /** Loading does not compare the key with the certificate. A client does, so one connects in memory. */
@@ -73,7 +137,7 @@ final class ClientTls implements AutoCloseable {
     }
 
     SslHandler createHandler(Channel channel) {
-        return context.newHandler(channel.alloc(), handshakeExecutor);
+        return identity.context().newHandler(channel.alloc(), handshakeExecutor);
     }
 
     /** Returns whether new connections should wait, so that those that give up meanwhile cost no signature. */

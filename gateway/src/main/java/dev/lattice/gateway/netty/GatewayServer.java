@@ -9,6 +9,7 @@ import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.netty.Certificates;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
 import dev.lattice.runtime.netty.NettyTransport;
@@ -75,6 +76,7 @@ public final class GatewayServer implements AutoCloseable {
     public boolean isReady() {
         return !stopping
                 && hasTokenKeys
+                && (tls == null || !tls.isExpired())
                 && connectionLimit.hasHeadroom()
                 && readyCores.size() == config.eventLoopCount();
     }
@@ -159,6 +161,10 @@ public final class GatewayServer implements AutoCloseable {
             workers.add(worker);
             if (index == 0) {
                 checkTokenKeys(loop, tokenExecutor);
+                if (tls != null) {
+                    Certificates.registerExpiryGauge(registry, "client", tls::getExpiry);
+                    reloadCertificate(tls, loop, loop.createExecutor("gateway-certificate", 1));
+                }
             }
             loop.execute(() -> {
                 core.start();
@@ -175,6 +181,16 @@ public final class GatewayServer implements AutoCloseable {
                     hasTokenKeys = hasKeys;
                     loop.schedule(KEY_CHECK_INTERVAL_NANOS, () -> checkTokenKeys(loop, executor));
                 },
+                NettyEventLoop::reportUncaughtException);
+    }
+
+    private static void reloadCertificate(ClientTls tls, NettyEventLoop loop, BackgroundExecutor executor) {
+        executor.submit(
+                () -> {
+                    tls.reloadFiles();
+                    return true;
+                },
+                unused -> loop.schedule(KEY_CHECK_INTERVAL_NANOS, () -> reloadCertificate(tls, loop, executor)),
                 NettyEventLoop::reportUncaughtException);
     }
 
