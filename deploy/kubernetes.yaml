@@ -236,6 +236,10 @@ data:
     resolvers cluster
         parse-resolv-conf
 
+    global
+        # Each open document is one HTTP/2 stream, and a browser has one connection. The default is 100.
+        tune.h2.max-concurrent-streams 1000
+
     defaults
         mode http
         timeout connect 1s

@@ -17,6 +17,7 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.util.ResourceRetriever;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URL;
 import java.text.ParseException;
@@ -24,7 +25,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +43,11 @@ import org.slf4j.LoggerFactory;
  * that its key does not exist. Otherwise an unknown key throws, so that its token gets a retryable error.
  */
 final class ProviderKeys implements JWKSource<SecurityContext> {
-    private static final int TIMEOUT_MILLIS = 2_000;
+    private static final int TIMEOUT_MILLIS = 20_000;
+
+    /** A caller occupies a thread that verifies tokens. A slower fetch continues, and a later caller takes its result. */
+    private static final int WAIT_MILLIS = 2_000;
+
     private static final int MAX_BYTES = 1 << 20;
     private static final Duration MIN_FETCH_INTERVAL = Duration.ofSeconds(5);
     private static final Duration OUTAGE_TOLERANCE = Duration.ofHours(1);
@@ -44,6 +55,8 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
             .keyTypes(KeyType.RSA, KeyType.EC)
             .keyUses(KeyUse.SIGNATURE, null)
             .build());
+    private static final Executor FETCH_EXECUTOR =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("token-keys", true));
     private static final Logger LOGGER = LoggerFactory.getLogger(ProviderKeys.class);
 
     private final JWKSetSource<SecurityContext> cache;
@@ -106,30 +119,52 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
         return new JWKSet(keys);
     }
 
+    private record Fetch(long number, CompletableFuture<JWKSet> keys) {}
+
     /** Treats a set without a signing key as an outage, so that it never replaces the cached keys. */
     private final class Fetcher implements JWKSetSource<SecurityContext> {
         private final ResourceRetriever retriever =
                 new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
         private final URL url;
+        private @Nullable Fetch pendingFetch;
 
         Fetcher(URL url) {
             this.url = url;
         }
 
         @Override
-        public JWKSet getJWKSet(JWKSetCacheRefreshEvaluator evaluator, long nowMillis, SecurityContext context)
+        public synchronized JWKSet getJWKSet(
+                JWKSetCacheRefreshEvaluator evaluator, long nowMillis, SecurityContext context)
                 throws KeySourceException {
-            long fetchNumber = startedFetchCount.incrementAndGet();
+            Fetch fetch = pendingFetch == null || pendingFetch.keys().isCompletedExceptionally()
+                    ? new Fetch(
+                            startedFetchCount.incrementAndGet(),
+                            CompletableFuture.supplyAsync(this::fetchKeys, FETCH_EXECUTOR))
+                    : pendingFetch;
+            pendingFetch = fetch;
+            try {
+                JWKSet keys = fetch.keys().get(WAIT_MILLIS, TimeUnit.MILLISECONDS);
+                pendingFetch = null;
+                successfulFetchNumber = fetch.number();
+                return keys;
+            } catch (ExecutionException | TimeoutException exception) {
+                throw new JWKSetUnavailableException("Cannot fetch url=" + url, exception);
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                throw new JWKSetUnavailableException("Interrupted while fetching url=" + url, exception);
+            }
+        }
+
+        private JWKSet fetchKeys() {
             try {
                 JWKSet keys = parseKeys(retriever.retrieveResource(url).getContent());
                 if (SIGNING_KEYS.select(keys).isEmpty()) {
                     throw new ParseException("The key set has no usable RSA or EC signing key", 0);
                 }
-                successfulFetchNumber = fetchNumber;
                 return keys;
             } catch (IOException | ParseException exception) {
                 LOGGER.warn("Cannot fetch the token key set: {}", exception.getMessage());
-                throw new JWKSetUnavailableException("Cannot fetch url=" + url, exception);
+                throw new CompletionException(exception);
             }
         }
 

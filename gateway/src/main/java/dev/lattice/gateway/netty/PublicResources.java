@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What needs no token: health checks, metrics and the editor's files. Thread-safe. */
 final class PublicResources {
-    /** Some mail programs percent-encode the {@code #} of an editor link, which makes its fragment a part of the path. */
-    private static final Pattern EDITOR_LINK_PATH = Pattern.compile("/(?:editor/?)?(?:#(.*))?", Pattern.DOTALL);
+    /** Some mail programs percent-encode or drop the {@code #} of an editor link, which makes its fragment a part of the path. */
+    private static final Pattern EDITOR_LINK_PATH =
+            Pattern.compile("/+(?:editor/*)?(?:(?:#|(?=\\w+=))(.*))?", Pattern.DOTALL);
 
     private final String encodedGatewayId;
     private final BooleanSupplier readiness;
@@ -46,7 +47,7 @@ final class PublicResources {
                                 : ApiResponse.createProblem(
                                         new RefusalException(
                                                 ErrorCode.UNAVAILABLE,
-                                                "The gateway is stopping, is degraded, is near its limit on open files, has no token keys or reaches no owner")));
+                                                "The gateway is stopping, is degraded, is near its limit on open files, has no token keys, has an expired certificate or reaches no owner")));
             default -> Optional.empty();
         };
     }

@@ -79,6 +79,29 @@ class JwtVerifierTest {
     }
 
     @Test
+    void takesKeysOfFetchThatOutlastedItsCaller() throws Exception {
+        String body = new JWKSet(createKey("slow")).toString();
+        var canAnswer = new CompletableFuture<Boolean>();
+        var requestCount = new AtomicInteger();
+        HttpServer provider = startProvider(() -> {
+            requestCount.incrementAndGet();
+            canAnswer.join();
+            return body;
+        });
+        try {
+            JwtVerifier keySetVerifier = createKeySetVerifier(provider);
+            assertThat(keySetVerifier.hasKeys()).isFalse();
+            canAnswer.complete(true);
+
+            assertThat(keySetVerifier.hasKeys()).isTrue();
+            assertThat(requestCount).hasValue(1);
+        } finally {
+            canAnswer.complete(true);
+            provider.stop(0);
+        }
+    }
+
+    @Test
     void readsClaimsOfIssuedToken() {
         String token = new TokenIssuer(SECRET, "issuer", "audience")
                 .issueToken("alice", "Ålice", "deal-42", Role.EDITOR, true, Duration.ofHours(1));

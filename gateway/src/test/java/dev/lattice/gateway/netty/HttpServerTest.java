@@ -22,6 +22,8 @@ import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
     private static final String DOCUMENT_PATH = "/v1/documents/deal-42";
@@ -273,6 +275,12 @@ class HttpServerTest {
                         "default-src 'none'", "connect-src 'self' https://gateway-2.invalid wss://gateway-2.invalid;");
         assertProblem(send("GET", "/missing.js", "", ""), ErrorCode.NOT_FOUND);
         assertThat(exchangeRaw("GET /../editor/index.html HTTP/1.0\r\n\r\n")).contains("not_found");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"//, /", "//editor//, /", "//%23doc=a, /#doc=a", "/doc=a&token=b, /#doc=a&token=b"})
+    void redirectsMangledEditorLink(String path, String expectedLocation) throws Exception {
+        assertThat(send("GET", path, "", "").headers().firstValue("Location")).contains(expectedLocation);
     }
 
     @Test

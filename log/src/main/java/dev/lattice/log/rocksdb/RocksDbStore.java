@@ -89,11 +89,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
             }
             Files.createDirectories(directory);
-            // The default is a new temporary file for each start, which every SIGKILL would leak.
-            NativeLibraryLoader.getInstance()
-                    .loadLibrary(
-                            Objects.requireNonNull(directory.toAbsolutePath().getParent())
-                                    .toString());
+            loadLibrary(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
             ManifestRepair.repairCurrentFile(directory);
             Options options = adjustOptions.apply(createOptions());
             return new RocksDbStore(directory, openDatabase(options, directory), options);
@@ -101,6 +97,21 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
             throw new StorageException("Cannot open directory=" + directory + ": " + exception, false, exception);
+        }
+    }
+
+    /** Hardened machines mount either the data volume or the temporary directory with {@code noexec}. */
+    private static void loadLibrary(Path dataDirectory) throws IOException {
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
+        } catch (UnsatisfiedLinkError notExecutable) {
+            // RocksDB's own temporary file is deleted only at a normal exit, so every SIGKILL would leak one.
+            Path temporaryDirectory = Files.createTempDirectory("lattice-rocksdb-");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(temporaryDirectory.toString());
+            } finally {
+                FileOperations.deleteTree(temporaryDirectory);
+            }
         }
     }
 
