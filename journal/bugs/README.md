@@ -33,6 +33,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [append-lands-in-new-last-line](append-lands-in-new-last-line.md) | words appended to the last line landed in a line that another user added |
 | [apply-backlog-of-small-batches](apply-backlog-of-small-batches.md) | replicas with slow disks and tiny batches applied their backlog too late |
 | [attached-sign-unmarked](attached-sign-unmarked.md) | simultaneous changes to an amount and to its currency symbol merged unmarked |
+| [audience-stalls-owner](audience-stalls-owner.md) | 5,000 viewers broke promise 5, also for other documents |
 | [awaited-paste-confirms-guess](awaited-paste-confirms-guess.md) | a later user recovered deleted text by pasting candidates |
 | [backlog-counts-ended-marks](backlog-counts-ended-marks.md) | edits without a conflict marked the whole document |
 | [backup-omits-tombstone](backup-omits-tombstone.md) | a document that was deleted after it became unreadable was missing from the backup |
@@ -70,6 +71,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [common-word-marks-unrelated-clause](common-word-marks-unrelated-clause.md) | a deleted `shall`, `any` or `not` is marked in a clause that shares nothing else |
 | [composition-merges-unmarked](composition-merges-unmarked.md) | composed text merged unmarked with changes that the screen withheld |
 | [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
+| [conflict-checks-read-snapshots](conflict-checks-read-snapshots.md) | `bench reconnect-storm` counted snapshot reads |
 | [connectors-1](connectors-1.md) | a deletion that was refused with 404 later deleted a new document |
 | [connectors-2](connectors-2.md) | an edit was lost by `close()` and a navigation, although there was a store |
 | [connectors-3](connectors-3.md) | a document that took its gateway over 5.5 s to load never opened |
@@ -86,10 +88,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [connectors-14](connectors-14.md) | an abort rejected with a `DOMException` |
 | [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
 | [coordinator-disks-fill](coordinator-disks-fill.md) | witness records filled the coordinators' disks while a sequencer was down |
+| [coordinator-disk-stall-unreported](coordinator-disk-stall-unreported.md) | `admin status` was healthy while the leading coordinator's disk stalled |
 | [coordinator-lists-differ](coordinator-lists-differ.md) | coordinators with lists of three and five joined one quorum |
 | [coordinator-new-address](coordinator-new-address.md) | Replacing a coordinator at a new address, as the runbook says, left the coordinators without a quorum |
 | [coordinators-lose-feature-level](coordinators-lose-feature-level.md) | a forced recovery of the coordinators lowered the feature level |
 | [coordinators-lose-revocation](coordinators-lose-revocation.md) | a revoked token worked again after the coordinators lost a write |
+| [coordinators-need-reverse-dns](coordinators-need-reverse-dns.md) | with credentials, coordinators were unreachable while reverse DNS timed out |
 | [copies-1](copies-1.md) | One new sequencer that its peers could not reach stopped the repair of a lost one |
 | [copies-2](copies-2.md) | A sequencer that became slow during rebalancing blocked the drain and the repair of others |
 | [copies-3](copies-3.md) | an undo of a recent resolution brought back unmarked text |
@@ -114,6 +118,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [delayed-check-reopens-dismissal](delayed-check-reopens-dismissal.md) | a dismissed conflict opened again under another ID |
 | [deletion-between-keys](deletion-between-keys.md) | a freeze did not wait for the mark of a clause deleted between two keystrokes |
 | [deletion-shifts-undo-spans](deletion-shifts-undo-spans.md) | the deletion of much text that a copy had formatted blocked it for seconds |
+| [deployment-defaults](deployment-defaults.md) | load balancer defaults, a `noexec` volume and a slow key set stopped users |
 | [dismissal-removes-later-conflict](dismissal-removes-later-conflict.md) | a late dismissal removed a conflict that its user never saw |
 | [dismissal-repeats-choice](dismissal-repeats-choice.md) | a wording that two users choose appears twice if a third dismisses the conflict |
 | [dismissed-conflict-returns](dismissed-conflict-returns.md) | a dismissed conflict was open again after 10 idle seconds |
@@ -155,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [freeze-seals-unseen-conflict](freeze-seals-unseen-conflict.md) | the freeze dialog sealed a conflict that it had never listed |
 | [freeze-starves-among-typists](freeze-starves-among-typists.md) | a freeze of the latest version got 503 after 15 s among 30 typists |
 | [freeze-times-out-among-typists](freeze-times-out-among-typists.md) | a freeze of the latest version is refused while people type |
+| [frozen-document-deleted-silently](frozen-document-deleted-silently.md) | a plain DELETE removed a frozen contract, and no node logged it |
 | [full-disk-refuses-revocations](full-disk-refuses-revocations.md) | one full disk made the HTTP revocations of its shards fail |
 | [full-disks-reported-served](full-disks-reported-served.md) | with two full disks nothing was saved, but no shard was reported as unserved |
 | [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
@@ -179,6 +185,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [handover-ends-freeze-wait](handover-ends-freeze-wait.md) | a freeze sealed a collision after its owner's stop |
 | [heading-lost-with-its-newline](heading-lost-with-its-newline.md) | a new heading was lost, unmarked, under a concurrently pasted revision |
 | [highlight-splits-character](highlight-splits-character.md) | a key was refused with "That change was not made" |
+| [idempotency-key-hashes-spacing](idempotency-key-hashes-spacing.md) | a refused freeze succeeded under the same key with other JSON spacing |
 | [insert-in-struck-range](insert-in-struck-range.md) | a word typed in a concurrently struck range stays unstruck, with no mark |
 | [insert-lacks-concurrent-format](insert-lacks-concurrent-format.md) | an insert lacked the concurrent format of the text around it, unmarked |
 | [intact-replica-copies-owner](intact-replica-copies-owner.md) | An owner that had lost a document made the intact replicas erase it |
@@ -277,6 +284,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
 | [reload-after-restore-loses-text](reload-after-restore-loses-text.md) | the editor advised a reload that discards the only copy |
 | [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |
+| [renewed-certificate-not-loaded](renewed-certificate-not-loaded.md) | a gateway served its expired certificate, and stayed ready |
 | [repair-entry-changes-text](repair-entry-changes-text.md) | the owner's repair of a choice made wrong text that could be frozen |
 | [repair-leaves-upload-index](repair-leaves-upload-index.md) | a repaired replica had a wrong list of unfinished uploads |
 | [report-outlives-choice](report-outlives-choice.md) | a false mark stays after a choice |
@@ -388,6 +396,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [valid-tls-pair-refused](valid-tls-pair-refused.md) | a gateway did not start with a matching P-521 or Ed25519 pair |
 | [verify-loses-its-report](verify-loses-its-report.md) | `admin verify` printed none of its findings once a sequencer had stopped |
 | [viewer-link-hides-stored-text](viewer-link-hides-stored-text.md) | with a viewer's link, the editor did not mention the user's unsaved text |
+| [viewer-reads-text-between-tokens](viewer-reads-text-between-tokens.md) | a returning viewer received text that was deleted while it had no token |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |

@@ -1,0 +1,7 @@
+# conflict-checks-read-snapshots: `bench reconnect-storm` counted snapshot reads
+
+**Found by** the benchmark, which allows none: 29 and 23.
+
+**Cause.** Not the storm. A stack trace of each read at a tenth of the scale showed 23 from `BaseVersions.readVersion` with the faults, and 9 without any. A conflict check loads its base version from a stored snapshot, even while the document is active. No resume read one.
+
+**Open.** `ReconnectStormTest` counts the reads of two simulated storms of 1,000 clients, with one writer per document, and finds none.
