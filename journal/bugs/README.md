@@ -145,6 +145,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [editor-path-shows-json-error](editor-path-shows-json-error.md) | a link to `/editor#…` showed a JSON error |
 | [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
 | [entry-scans-pending-edit](entry-scans-pending-edit.md) | a copy with 30,000 pending replacements fell behind a busy room |
+| [epoch-begins-twice](epoch-begins-twice.md) | the uncommitted log of a resumed owner's first takeover won over the commits of its second |
 | [firefox-ignores-arrow-key](firefox-ignores-arrow-key.md) | Firefox ignores about 1 arrow key in 150 while another user types in the paragraph |
 | [format-confirms-deleted-link](format-confirms-deleted-link.md) | an editor without the history permission confirmed a guess at a deleted link |
 | [format-lost-beside-other-deletion](format-lost-beside-other-deletion.md) | a cut word lost its strikethrough unmarked if the word before it was deleted too |

@@ -43,7 +43,18 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
 
     /** Returns whether the log is known to have other entries at the positions of {@code prefix}. */
     public boolean contradictsPrefix(LogPrefix prefix) {
-        return prefix.differsFrom(getPrefix(prefix.position()).checksum());
+        return prefix.differsFrom(getPrefix(prefix.position()).checksum()) || beginsEpochAfter(prefix.position());
+    }
+
+    /**
+     * Returns whether the log's entries of {@code position}'s epoch all follow it. An owner that resumes from before its
+     * takeover can begin its epoch at two indexes. Without a commit in the last epoch, {@code checksums} covers all of it.
+     */
+    private boolean beginsEpochAfter(LogPosition position) {
+        return position.epoch() == last.epoch()
+                && committed.epoch() < last.epoch()
+                && !checksums.isEmpty()
+                && position.index() <= last.index() - checksums.size();
     }
 
     /**
