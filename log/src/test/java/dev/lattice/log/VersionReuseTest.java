@@ -96,19 +96,22 @@ class VersionReuseTest {
         assertThat(cluster.getHistory(0).getServedEpoch()).isEqualTo(3);
     }
 
-    /** It could write other entries at the positions that its earlier start has used. */
+    /** A repeated handover stores an equal record. The owner could write other entries at positions that it has used. */
     @Test
     void restartedOwnerDoesNotResumeEpochOfLostRecord() {
         Runnable rollBack = coordinator.takeSnapshot();
         cluster.setPlan(0, nodes.get(1), oldNodes);
         cluster.assertReplicasConverge();
+        ShardRecord lostRecord = cluster.getRecord(0);
+        nodes.forEach(TestNode::kill);
         rollBack.run();
+        nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
 
-        nodes.get(1).kill();
-        nodes.get(1).start();
-        cluster.runFor(Duration.ofSeconds(10));
+        coordinator.putRecord(MetadataTable.SHARDS, "0", lostRecord);
 
-        assertThat(cluster.isServed(0)).isFalse();
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getServedEpoch()).isGreaterThan(lostRecord.epoch());
     }
 
     @Test
