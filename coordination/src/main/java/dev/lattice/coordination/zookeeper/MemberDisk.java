@@ -4,6 +4,7 @@ import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +14,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MemberDisk implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberDisk.class);
-    private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
     private final Path directory;
     private final Path currentDirectory;
@@ -49,6 +48,12 @@ final class MemberDisk implements AutoCloseable {
     /** Returns the cluster of the database as {@link #recoverDatabase} last found it. */
     long getClusterId() {
         return clusterId;
+    }
+
+    /** Writes one byte that nothing reads, to test the disk. Thread-safe. */
+    void syncLockFile() throws IOException {
+        lockFile.write(ByteBuffer.allocate(1), 0);
+        lockFile.force(false);
     }
 
     Path getDatabaseDirectory() {
@@ -114,10 +119,6 @@ final class MemberDisk implements AutoCloseable {
         FileOperations.syncPath(currentDirectory);
         FileOperations.syncPath(directory);
         FileOperations.deleteTree(previousDirectory);
-    }
-
-    void purgeOldSnapshots() throws IOException {
-        PurgeTxnLog.purge(currentDirectory.toFile(), currentDirectory.toFile(), RETAINED_SNAPSHOT_COUNT);
     }
 
     @Override
