@@ -9,7 +9,13 @@ export function renderPassage(liveDocument: LatticeDocument, { start, end, text 
   const after = liveDocument.getText(end, end + CONTEXT_LENGTH);
   return [
     before.slice(before.lastIndexOf("\n") + 1),
-    createElement("mark", {}, text === "" ? "(nothing)" : text),
+    createElement("mark", {}, describeText(text)),
     after.split("\n")[0]!,
   ];
+}
+
+/** A passage without visible characters would be an invisible mark. */
+function describeText(text: string): string {
+  if (text === "") return "(nothing)";
+  return text.trim() === "" ? text.replaceAll("\n", "¶") : text;
 }

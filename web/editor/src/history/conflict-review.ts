@@ -72,6 +72,7 @@ function renderConflict(
     const text = getInsertedText([new Delta([...content.ops])]);
     return `${getName(user)} ${text === "" ? "deleted it" : `wrote “${text.trim()}”`}`;
   });
+  descriptions.sort();
   if (wordings.length === 0) descriptions.push(describeUsers(users.map(getName)));
   if (passage) descriptions.push(`it now reads “${passage}”`);
   return createElement("li", {}, descriptions.join("; "));

@@ -130,7 +130,7 @@ test("keys that are sent into a cut connection get both wordings", async ({ scen
 
   await alice.waitForStatus("Saved");
   expect((await listConflicts(scenario)).map(([, ...wordings]) => wordings)).toEqual([
-    ["alice: $1,200", "bob: $950"],
+    ["alice: 1,200", "bob: 950"],
     ["alice: 5", "bob: 30"],
   ]);
 });
@@ -239,16 +239,19 @@ test("an undo whose text another user has deleted and restored leaves older typi
   await expectText(scenario, [alice, bob], "One. Keep.\nTwo. Remove.\nEnd!\n");
 });
 
-test("two sentences that are typed at one index over slow links are no conflict", async ({ scenario }) => {
-  const { alice, bob } = await openWindows(scenario, "Pay the Buyer.\nEnd\n", 2400);
-  const sentences = [" Taxes and duties are extra in every country.", " All notices under this agreement go by post."];
-  for (const editor of [alice, bob]) await editor.select("Pay the Buyer.".length);
+test("two sentences that are begun at one index at once are no conflict", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay the Buyer.\nEnd\n");
+  aliceLink.holdMessages();
+  await typeAfter(alice, "Buyer.", " Taxes and dut");
+  await typeAfter(bob, "Buyer.", " All notices un");
+  await bob.waitForStatus("Saved");
+  aliceLink.restore();
+  for (const editor of [alice, bob]) await editor.waitForText("Pay the Buyer. All notices un Taxes and dut\nEnd\n");
 
-  await Promise.all([alice, bob].map(({ page }, index) => page.keyboard.type(sentences[index]!, { delay: 140 })));
+  await Promise.all([alice.type("ies are extra."), bob.type("der it go by post.")]);
 
-  for (const editor of [alice, bob]) await editor.waitForStatus("Saved");
-  const expected = [sentences, sentences.toReversed()].map((order) => `Pay the Buyer.${order.join("")}\nEnd\n`);
-  expect(expected).toContain(await scenario.readText());
+  const expected = "Pay the Buyer. All notices under it go by post. Taxes and duties are extra.\nEnd\n";
+  await expectText(scenario, [alice, bob], expected);
   await expectMarks(scenario, [alice, bob], []);
 });
 

@@ -174,7 +174,7 @@ test("an HTTP edit's line format is marked if a concurrent split takes it to ano
     .createClient("bob")
     .requestJson(`/v1/documents/${scenario.documentId}/edits`, { method: "POST", body });
 
-  await expectConflict(editor, ["Fees"]);
+  await expectConflict(editor, ["¶"]);
 });
 
 test("undoing Enter returns the caret to where it was pressed", async ({ scenario }) => {

@@ -118,8 +118,8 @@ test("text typed offline in a deleted clause can bring the clause back", async (
 
   aliceLink.restore();
 
-  await expectConflict(alice, [" in cash", "You wrote: The buyer pays in cash.\n", "bob deleted it: "]);
-  await expectConflict(bob, [" in cash", "You deleted it: ", "alice wrote: The buyer pays in cash.\n"]);
+  await expectConflict(alice, [" in cashTerm", "You wrote: The buyer pays in cash.\nTerm", "bob wrote: Term"]);
+  await expectConflict(bob, [" in cashTerm", "You wrote: Term", "alice wrote: The buyer pays in cash.\nTerm"]);
   await chooseWording(alice, "You wrote");
   await scenario.expectConvergence(bob, "Fees\nThe buyer pays in cash.\nTerm\n");
 });

@@ -20,6 +20,9 @@ final class PendingEdits {
 
     private static final int MAX_UNSEALED_EDIT_COUNT = 64;
 
+    /** An entry within this many characters of an edit seals it. */
+    private static final int SEALING_DISTANCE = 1;
+
     /** Below feature level 5, an entry within this many characters of an edit makes its original due. */
     private static final int ORIGINAL_DISTANCE = 32;
 
@@ -188,7 +191,7 @@ final class PendingEdits {
         if (last.isSealed || (last.sendCount > 0 && !sendsOriginals)) {
             return;
         }
-        last.isSealed = isNearAnyEdit(entry, sendsOriginals ? ORIGINAL_DISTANCE : 0);
+        last.isSealed = isNearAnyEdit(entry, sendsOriginals ? ORIGINAL_DISTANCE : SEALING_DISTANCE);
         // If the owner already has a sent edit, it has received that edit untransformed, and needs no original.
         if (last.isSealed && sendsOriginals) {
             last.original = encodeOriginal(seq);

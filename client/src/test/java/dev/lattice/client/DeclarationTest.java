@@ -77,7 +77,7 @@ class DeclarationTest {
     }
 
     @Test
-    void composesOnCurrentScreenUntilEntryAdjoinsEdit() {
+    void composesOnCurrentScreenUntilEntryIsWithinOneCharacter() {
         fixture.openDocument("250" + FILLER).listener.onClose("Connection reset");
         assertThat(fixture.submit(insertAt(10, "a"))).isEqualTo(1);
         FakeSocket socket = fixture.waitForOpenMessage();
@@ -85,7 +85,7 @@ class DeclarationTest {
 
         fixture.deliverEntries(createRemoteEntry(insertAt(0, "1")));
         assertThat(fixture.submit(insertAt(12, "b"))).isEqualTo(1);
-        fixture.deliverEntries(createRemoteEntry(deleteAt(10, 1)));
+        fixture.deliverEntries(createRemoteEntry(deleteAt(9, 1)));
         assertThat(fixture.submit(insertAt(12, "c"))).isEqualTo(2);
         fixture.deliverEntries(createRemoteEntry(insertAt(50, "z")));
 

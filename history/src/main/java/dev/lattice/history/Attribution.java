@@ -157,7 +157,7 @@ final class Attribution {
     /** Returns null unless the range is within the text, which a client's address need not be. */
     @Nullable
     CapturedText captureText(int index, int length) {
-        if (index < 0 || length > content.getLength() - index) {
+        if (length > content.getLength() - index) {
             return null;
         }
         Span next = index + length < content.getLength() ? spans.getCharacter(index + length) : Span.SENTINEL;

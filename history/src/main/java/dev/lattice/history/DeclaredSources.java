@@ -7,10 +7,12 @@ import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Entry;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -123,24 +125,22 @@ final class DeclaredSources {
             return;
         }
         List<Source> sources = sourcesByEdit.remove(new EditId(entry.user(), entry.clientId(), entry.clientSeq()));
-        for (Source source : sources == null ? List.<Source>of() : sources) {
-            meter.addCost(edit.getComponentCount());
-            captureSource(source, findInsertedIndex(edit, source.address.index()), attribution);
+        if (sources == null) {
+            return;
         }
-    }
-
-    /** Returns the index, after {@code edit}, of the character at {@code insertOffset} of its inserts, or -1. */
-    private static int findInsertedIndex(Delta edit, int insertOffset) {
+        var remaining = new PriorityQueue<Source>(Comparator.comparingInt(source -> source.address.index()));
+        remaining.addAll(sources);
         int index = 0;
-        int remainingLength = insertOffset;
+        int insertOffset = 0;
         for (Component component : edit.getComponents()) {
-            if (component.isInsert() && remainingLength < component.length()) {
-                return index + remainingLength;
+            int endOffset = insertOffset + (component.isInsert() ? component.length() : 0);
+            while (!remaining.isEmpty() && remaining.element().address.index() < endOffset) {
+                Source source = remaining.remove();
+                captureSource(source, index + source.address.index() - insertOffset, attribution);
             }
-            remainingLength -= component.isInsert() ? component.length() : 0;
+            insertOffset = endOffset;
             index += component.isDelete() ? 0 : component.length();
         }
-        return -1;
     }
 
     private void captureSource(Source source, int index, Attribution attribution) {

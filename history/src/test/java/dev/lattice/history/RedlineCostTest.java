@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.MemoryBudget;
@@ -52,6 +53,36 @@ class RedlineCostTest {
         }
 
         assertExceedsLimit(draft, "cost");
+    }
+
+    @Test
+    void tracesEachSourceOfFragmentedRedoOnce() {
+        int count = 5000;
+        Draft draft = new Draft("a".repeat(count) + "¶").declareEdits();
+        DeltaBuilder inserts = Delta.builder();
+        IntStream.range(0, count).forEach(index -> inserts.retain(1).insert(" "));
+        Delta edit = inserts.build();
+        Delta undo = draft.content.invert(edit);
+
+        draft.applyEdit("a", edit).applyEdit("b", undo);
+        for (int round = 0; round < 2; round++) {
+            long clientSeq = draft.history.getSeq() - 2;
+            boolean isPending = round > 0;
+            draft.declareSources(IntStream.range(0, count)
+                            .mapToObj(index -> isPending
+                                    ? new Address(1, clientSeq, "", index, 1)
+                                    : Address.inVersion(2, 2 * index + 1, 1))
+                            .toArray(Address[]::new))
+                    .applyEdit("b", edit);
+            if (!isPending) {
+                draft.applyEdit("b", undo);
+            }
+        }
+
+        assertThat(computeRedline(draft, 1))
+                .extracting(Passage::user)
+                .contains("a")
+                .doesNotContain("b");
     }
 
     @Test
