@@ -80,6 +80,18 @@ export function locateRanges(
   let addresses = ranges.map(({ start, end }): Address => ({ seq, clientSeq: 0, index: start, length: end - start }));
   if (addresses.length === 0) return addresses;
   for (const { edit, clientSeq } of pendingEdits.toReversed()) {
+    const resultEnd = edit.index + edit.baseLength + edit.lengthChange;
+    // Most edits lie beside all ranges.
+    if (addresses.every((address) => address.clientSeq !== 0 || address.index + address.length <= edit.index)) continue;
+    if (addresses.every((address) => address.clientSeq === 0 && address.index >= resultEnd)) {
+      addresses = addresses.map(({ index, length }) => ({
+        seq,
+        clientSeq: 0,
+        index: index - edit.lengthChange,
+        length,
+      }));
+      continue;
+    }
     const segments = listSegments(edit, "inserted");
     addresses = addresses.flatMap((address) =>
       address.clientSeq !== 0

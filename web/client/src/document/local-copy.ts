@@ -7,6 +7,10 @@ import { LatticeError } from "../errors.js";
 import { Rope } from "../rope/rope.js";
 import type { SyncState } from "../sync/sync-state.js";
 
+/** Each pending edit copies a range again, so a longer one is read through the composition of more edits. */
+const MAX_LAYER_COUNT = 32;
+const MAX_LAYERED_LENGTH = 1000;
+
 /**
  * The content that the application sees: the stored document at `seq`, read through the pending edits.
  *
@@ -25,7 +29,12 @@ export class LocalCopy {
     return this.#state.pendingEdits.reduce((length, { edit }) => length + edit.lengthChange, this.#rope.length);
   }
 
-  readonly readRange: RangeReader = (start, end) => this.#readVersion(this.#state.pendingEdits.length, start, end);
+  readonly readRange: RangeReader = (start, end) => {
+    const { pendingEdits } = this.#state;
+    if (pendingEdits.length <= MAX_LAYER_COUNT || end - start <= MAX_LAYERED_LENGTH)
+      return this.#readVersion(pendingEdits.length, start, end);
+    return readEditedRange(Edit.composeAll(pendingEdits.map(({ edit }) => edit)), this.readStoredRange, start, end);
+  };
 
   readonly readStoredRange: RangeReader = (start, end) => this.#rope.readRange(start, end);
 
