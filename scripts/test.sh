@@ -83,7 +83,8 @@ list_allowed_cores() {
 
 build_suites() {
   scripts/build.sh
-  conformance/run.sh --help >/dev/null # Builds the conformance test.
+  conformance/run.sh --help >/dev/null                                            # Builds the conformance test.
+  [[ " ${suites[*]} " != *" sdk "* ]] || scripts/simulate.sh --version >/dev/null # Builds the simulator.
   if [[ " ${suites[*]}" == *" java-"* ]]; then
     # One test runs, so that Surefire has its downloads before several Maven processes need them.
     local output

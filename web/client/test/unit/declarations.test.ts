@@ -1,5 +1,6 @@
 // What the SDK declares. test/cluster/simulated has the conflicts that the owner finds from that.
 import { describe, expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { Delta } from "../../src/delta/delta.js";
 import { Edit } from "../../src/delta/edit.js";
 import { encodeDeclaration, type Address, type Declaration } from "../../src/protocol/declaration-codec.js";
@@ -229,7 +230,7 @@ describe("a source", () => {
   });
 
   it.for([1, 2, 3])("has the address of each captured character, with seed %i", async (seed) => {
-    const random = new RandomEdits(seed);
+    const random = new RandomEdits(TEST_SEED + seed);
     let codePoint = 0x4e00;
     const createText = (length: number) => String.fromCharCode(...Array.from({ length }, () => codePoint++));
     const drawEdit = (length: number) => {

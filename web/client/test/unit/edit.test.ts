@@ -1,4 +1,5 @@
 import { describe, expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { canonicalizeDelta } from "../../src/delta/canonical-form.js";
 import { Delta } from "../../src/delta/delta.js";
 import { Edit } from "../../src/delta/edit.js";
@@ -11,7 +12,7 @@ import { RandomEdits } from "../support/random-edits.js";
 const CASE_COUNT = 5000;
 
 function forEachCase(check: (random: RandomEdits, content: Delta, text: string) => void): void {
-  const random = new RandomEdits(1);
+  const random = new RandomEdits(TEST_SEED + 1);
   for (let caseIndex = 0; caseIndex < CASE_COUNT; caseIndex++) {
     const plain = new Delta().insert("The buyer\nshall pay 😀 on time.\n");
     const content = plain.compose(random.drawEdit(getDeltaText(plain)));
@@ -44,7 +45,7 @@ describe("Edit agrees with quill-delta", () => {
   });
 
   it("transforms a series of entries past an edit of many components, and leaves its clones unchanged", () => {
-    const random = new RandomEdits(1);
+    const random = new RandomEdits(TEST_SEED + 1);
     for (let caseIndex = 0; caseIndex < 60; caseIndex++) {
       let content = new Delta().insert("The buyer\nshall pay 😀 on time.\n".repeat(4 + random.drawInteger(20)));
       let pending = new Delta();
@@ -105,7 +106,7 @@ describe("Edit agrees with quill-delta", () => {
   });
 
   it("canonicalizes any sequence of components", () => {
-    const random = new RandomEdits(2);
+    const random = new RandomEdits(TEST_SEED + 2);
     const components = [
       { insert: "a" },
       { insert: "b", attributes: { bold: true } },
@@ -127,7 +128,7 @@ it("maps positions back through an edit", () => {
 
 describe("Rope", () => {
   it.each([6, 600, 30_000])("matches quill-delta under edits of up to %i code units", (maxLength) => {
-    const random = new RandomEdits(maxLength);
+    const random = new RandomEdits(TEST_SEED + maxLength);
     let content = new Delta().insert("The buyer shall pay.\n".repeat(maxLength === 6 ? 1 : 1000));
     const rope = new Rope(content.ops);
     for (let editIndex = 0; editIndex < (maxLength > 600 ? 30 : 400); editIndex++) {
@@ -140,7 +141,7 @@ describe("Rope", () => {
   });
 
   it("matches quill-delta on a tree of three levels", () => {
-    const random = new RandomEdits(4);
+    const random = new RandomEdits(TEST_SEED + 4);
     let content = new Delta(
       Array.from({ length: 4000 }, () => [{ insert: "ab" }, { insert: "c", attributes: { bold: true } }]).flat(),
     ).insert("\n");
@@ -155,7 +156,7 @@ describe("Rope", () => {
   });
 
   it("keeps its lengths and checksum while small edits fill and empty its branches", () => {
-    const random = new RandomEdits(5);
+    const random = new RandomEdits(TEST_SEED + 5);
     let content = new Delta().insert(`${"a".repeat(5000)}\n`);
     const rope = new Rope(content.ops);
     for (let editIndex = 0; rope.length > 10; editIndex++) {

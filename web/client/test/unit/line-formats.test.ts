@@ -1,4 +1,5 @@
 import { describe, expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { Delta, type Attributes } from "../../src/delta/delta.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
@@ -173,7 +174,7 @@ it.for([0, 1])(
 
 it("converges under random edits, and its change events follow the copy", async () => {
   for (let seed = 0; seed < 20; seed++) {
-    const random = new RandomEdits(seed);
+    const random = new RandomEdits(TEST_SEED + seed);
     const { cluster, copies } = await openCopies(createLines(["ab", H1], [""], ["cd", BULLET]), ["a", "b", "c"]);
     const screens = copies.map((copy) => copy.getContents());
     for (const [index, copy] of copies.entries()) {
@@ -197,7 +198,7 @@ it("recovers random edits with the result that an open tab has", async () => {
   for (let seed = 0; seed < 40; seed++) {
     const results = [];
     for (const isRecovered of [false, true]) {
-      const random = new RandomEdits(seed);
+      const random = new RandomEdits(TEST_SEED + seed);
       const content = createLines(["one", H1], ["two two", BULLET], [""], ["three", H2], ["four"], ["five", BULLET]);
       const { cluster, copies } = await openCopies(content, ["bob"]);
       const store = new MemoryStore();
@@ -222,7 +223,7 @@ it("recovers random edits with the result that an open tab has", async () => {
 it("keeps the format of every new and old line while three users add and format lines as the editor does", async () => {
   const formats = [H1, H2, BULLET];
   for (let seed = 0; seed < 40; seed++) {
-    const random = new RandomEdits(seed);
+    const random = new RandomEdits(TEST_SEED + seed);
     const { cluster, copies } = await openCopies(createLines(["A", H1], ["B", H2], ["End"]), ["a", "b", "c"]);
     const expectedFormats = new Map<string, Attributes>([
       ["A", H1],

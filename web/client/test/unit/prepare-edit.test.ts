@@ -1,4 +1,5 @@
 import { describe, expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { Delta, type DeltaLike } from "../../src/delta/delta.js";
 import { prepareEdit } from "../../src/delta/prepare-edit.js";
 import { normalizeText } from "../../src/delta/schema.js";
@@ -56,7 +57,7 @@ describe("prepareEdit", () => {
   });
 
   it("keeps the requested content and the final newline, for any edit of the end", () => {
-    const random = new RandomEdits(3);
+    const random = new RandomEdits(TEST_SEED + 3);
     const content = new Delta().insert("a").insert("\n", { align: "center" }).insert("\n", { block: "h1" });
     const inserts = [{ insert: "X" }, { insert: "\n" }, { insert: "\n", attributes: { block: "quote" } }];
     for (let caseIndex = 0; caseIndex < 3000; caseIndex++) {

@@ -1,4 +1,5 @@
 import { expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
@@ -28,7 +29,7 @@ function injectFault(cluster: FakeCluster, random: RandomEdits): void {
 }
 
 it.each(SEEDS)("keeps every copy and its change events equal to the log under faults, with seed %i", async (seed) => {
-  const random = new RandomEdits(seed);
+  const random = new RandomEdits(TEST_SEED + seed);
   const cluster = new FakeCluster("The buyer\nshall pay.\n", seed);
   cluster.latencyMillis = 1 + random.drawInteger(60);
   cluster.prefersSnapshots = seed % 3 === 0;
@@ -65,7 +66,7 @@ it.each(SEEDS)("keeps every copy and its change events equal to the log under fa
 });
 
 it.each(SEEDS)("saves every stored keystroke exactly once while tabs crash, with seed %i", async (seed) => {
-  const random = new RandomEdits(seed);
+  const random = new RandomEdits(TEST_SEED + seed);
   const cluster = new FakeCluster("\n", seed);
   const sharedStore = new MemoryStore();
   const openTab = async (): Promise<{ store: MemoryStore; document: LatticeDocument }> => {

@@ -1,4 +1,5 @@
 import { expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { parseEdit } from "../support/conflict-pairs.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { RandomEdits } from "../support/random-edits.js";
@@ -51,7 +52,7 @@ it.for([
 });
 
 it("takes most snapshots after random edits, and keeps the caret in the line that the entries would", async () => {
-  const random = new RandomEdits(1);
+  const random = new RandomEdits(TEST_SEED + 1);
   const words = "the Seller Buyer shall not pay deliver goods within 30 days of notice 😀".split(" ");
   const drawLine = () => Array.from({ length: random.drawInteger(30) }, () => random.drawItem(words)).join(" ");
   let acceptedCount = 0;

@@ -1,5 +1,6 @@
 import fc from "fast-check";
 import { expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { Delta } from "../../src/delta/delta.js";
 import type { StoredEdits } from "../../src/storage/edit-store.js";
 import { type CompactRecord, expandRecord, RevisionChain } from "../../src/storage/revision-chain.js";
@@ -25,7 +26,7 @@ it("a patch turns any value into any other, also after JSON", () => {
   const property = fc.property(value, value, (base, next) => {
     expect(applyPatch(base, copyAsJson<Patch>(createPatch(base, next)))).toStrictEqual(next);
   });
-  fc.assert(property, { seed: 1, numRuns: 5000 });
+  fc.assert(property, { seed: TEST_SEED + 1, numRuns: 5000 });
 });
 
 it("a compact record expands from the stored revision, and from one whose write has not been confirmed", () => {
@@ -58,5 +59,5 @@ it("a compact record expands from the stored revision, and from one whose write 
       }
     }
   });
-  fc.assert(property, { seed: 1, numRuns: 50 });
+  fc.assert(property, { seed: TEST_SEED + 1, numRuns: 50 });
 });

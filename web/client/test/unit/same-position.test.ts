@@ -1,4 +1,5 @@
 import { expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { Delta } from "../../src/delta/delta.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
@@ -39,7 +40,7 @@ class Typist {
 
 /** Returns whether each typist's text is contiguous after typing at one index, with disconnects and lost bridges. */
 async function typeAtOneIndex(seed: number, featureLevel: number): Promise<boolean> {
-  const random = new RandomEdits(seed);
+  const random = new RandomEdits(TEST_SEED + seed);
   const cluster = Object.assign(new FakeCluster("[]\n"), { featureLevel, latencyMillis: 15 + random.drawInteger(135) });
   const typists: Typist[] = [];
   for (const alphabet of ALPHABETS) typists.push(new Typist(await cluster.openDocument({ user: alphabet }), alphabet));

@@ -1,4 +1,5 @@
 import { expect, it } from "vitest";
+import { TEST_SEED } from "../../../test-support/seed.js";
 import { Delta } from "../../src/delta/delta.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { RandomEdits } from "../support/random-edits.js";
@@ -148,7 +149,7 @@ it.for([
 });
 
 it.for([1, 2, 3])("passes through every earlier version and back, with seed %i", async (seed) => {
-  const random = new RandomEdits(seed);
+  const random = new RandomEdits(TEST_SEED + seed);
   const document = await new FakeCluster("The buyer\nshall pay\n250 now.\n".repeat(seed)).openDocument();
   const versions = [document.getContents()];
   const addVersion = () => {
@@ -176,7 +177,7 @@ it.for([1, 2, 3])("passes through every earlier version and back, with seed %i",
 it.for([1, 2, 3, 4, 5, 6])(
   "undoes all of its own characters and none of another user's, with seed %i",
   async (seed) => {
-    const random = new RandomEdits(seed);
+    const random = new RandomEdits(TEST_SEED + seed);
     // Every character is distinct, so no insert is a duplicate.
     let codePoint = 0x4e00;
     const createText = (length: number) => String.fromCharCode(...Array.from({ length }, () => codePoint++));
