@@ -4,4 +4,4 @@ A model tester found it in release 0.3.0. `onEntry` then reported two own entrie
 
 **Cause and fix.** `SharedDocument` handled the event without forwarding it, and now does both.
 
-**Test.** `LatticeClientTest.listenerLearnsOfAnEmptyEdit`.
+**Test.** None remains: a client that declares its edits adds no empty ones, so the event is gone.

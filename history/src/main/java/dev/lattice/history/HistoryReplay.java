@@ -57,7 +57,7 @@ final class HistoryReplay {
     }
 
     Attribution replayEdits(long fromSeq, long toSeq, Document earlier) {
-        findRestores(fromSeq, toSeq, 1);
+        DeclaredSources sources = scanEntries(fromSeq, toSeq, 1);
         // The authors of a source version before fromSeq are in the entries since the creation.
         Long lastEarlierSeq = versionsBySeq.lowerKey(fromSeq);
         if (lastEarlierSeq != null
@@ -66,21 +66,28 @@ final class HistoryReplay {
             restoresBySeq.clear();
             versionsBySeq.clear();
             wordEditors = new WordEditors(meter);
-            findRestores(fromSeq, toSeq, fromSeq);
+            sources.releaseMemory();
+            sources = scanEntries(fromSeq, toSeq, fromSeq);
         }
         authors.markComparisonStart();
-        return replayRange(fromSeq, toSeq, earlier, NO_AUTHOR);
+        return replayRange(fromSeq, toSeq, earlier, NO_AUTHOR, sources);
     }
 
     private void replayFromCreation(long toSeq) {
-        findRestores(1, toSeq, 1);
+        DeclaredSources sources = scanEntries(1, toSeq, 1);
         int creator = authors.registerUser(reader.readFirstEntry().header().user());
-        replayRange(1, toSeq, reader.readContent(1), creator).releaseMemory();
+        replayRange(1, toSeq, reader.readContent(1), creator, sources).releaseMemory();
     }
 
-    private void findRestores(long fromSeq, long toSeq, long minSourceSeq) {
-        reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
-            meter.addScanCost(entry.delta().length);
+    /** Records the restores of versions from {@code minSourceSeq}, and returns the sources that the entries declare. */
+    private DeclaredSources scanEntries(long fromSeq, long toSeq, long minSourceSeq) {
+        var sources = new DeclaredSources(meter);
+        reader.visitEdits(fromSeq, toSeq, (seq, entry, provenance) -> {
+            meter.addScanCost(entry.delta().length + provenance.getByteCount());
+            Declaration declaration = provenance.decodeDeclaration();
+            if (declaration != null && !declaration.isOpaque()) {
+                sources.addDeclaration(seq, entry, declaration);
+            }
             RestoreClientId.parseClientId(entry.clientId())
                     .filter(id -> minSourceSeq <= id.seq() && id.seq() < id.baseSeq() && id.baseSeq() < seq)
                     .ifPresent(id -> {
@@ -92,6 +99,7 @@ final class HistoryReplay {
                     });
             return true;
         });
+        return sources;
     }
 
     private static List<Long> listRequiredSeqs(long seq, RestoreClientId id) {
@@ -99,9 +107,9 @@ final class HistoryReplay {
     }
 
     /** The first version's text is {@code writer}'s, or nobody's for {@link ChangeList#NO_AUTHOR}. */
-    private Attribution replayRange(long fromSeq, long toSeq, Document firstVersion, int writer) {
+    private Attribution replayRange(
+            long fromSeq, long toSeq, Document firstVersion, int writer, DeclaredSources sources) {
         var attribution = new Attribution(authors, wordEditors, firstVersion, writer, meter);
-        DeclaredSources sources = findSources(fromSeq, toSeq);
         saveVersion(fromSeq, attribution);
         sources.captureVersion(fromSeq, attribution);
         reader.visitEdits(fromSeq, toSeq, (seq, entry, provenance) -> {
@@ -128,19 +136,6 @@ final class HistoryReplay {
         });
         sources.releaseMemory();
         return attribution;
-    }
-
-    private DeclaredSources findSources(long fromSeq, long toSeq) {
-        var sources = new DeclaredSources(meter);
-        reader.visitEdits(fromSeq, toSeq, (seq, entry, provenance) -> {
-            meter.addScanCost(provenance.getByteCount());
-            Declaration declaration = provenance.decodeDeclaration();
-            if (declaration != null && !declaration.isOpaque()) {
-                sources.addDeclaration(seq, entry, declaration);
-            }
-            return true;
-        });
-        return sources;
     }
 
     /** Returns null unless {@code edit}, which applies to {@code content}, is the restore that {@code id} names. */
