@@ -81,6 +81,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [conflict-checks](conflict-checks.md) | Comparing real versions on the owner: originals, wordings and marks |
 | [conflict-review](conflict-review.md) | An independent review in three browsers and by seeded negotiations, its fixes, and what remains |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
+| [declared-sources](declared-sources.md) | What the editor and the Java client declare, and how redlines use it |
 | [editor-stale-state](editor-stale-state.md) | Stale view state, and edits that the user did not make |
 | [editor-page-states](editor-page-states.md) | The editor page's origin and token |
 | [editor-review](editor-review.md) | An independent review of the editor with scripted sessions |

@@ -31,6 +31,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [api-21](api-21.md) | a redline hid that a struck word was revived |
 | [api-22](api-22.md) | a wording that two users chose appeared twice |
 | [append-lands-in-new-last-line](append-lands-in-new-last-line.md) | words appended to the last line landed in a line that another user added |
+| [appended-words-join-new-line](appended-words-join-new-line.md) | words that were appended to the last line landed in another user's new paragraph |
 | [apply-backlog-of-small-batches](apply-backlog-of-small-batches.md) | replicas with slow disks and tiny batches applied their backlog too late |
 | [attached-sign-unmarked](attached-sign-unmarked.md) | simultaneous changes to an amount and to its currency symbol merged unmarked |
 | [audience-stalls-owner](audience-stalls-owner.md) | 5,000 viewers broke promise 5, also for other documents |
@@ -40,6 +41,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [backup-waits-for-lost-replica](backup-waits-for-lost-replica.md) | no backup completed with an unreadable document and a lost sequencer |
 | [bad-block-hides-earlier-documents](bad-block-hides-earlier-documents.md) | one bad block on every replica hid intact documents from a backup and a salvage |
 | [bad-blocks-exhaust-retry-timeout](bad-blocks-exhaust-retry-timeout.md) | a backup gave up on a shard with many bad blocks |
+| [caret-after-undo-of-enter](caret-after-undo-of-enter.md) | an undo of Enter at a line's start left the caret on the previous line |
+| [carets-while-mouse-is-held](carets-while-mouse-is-held.md) | remote carets and highlights were drawn at wrong text during a mouse selection |
 | [catch-up-hardly-gains](catch-up-hardly-gains.md) | On slow links and disks, a new replica of a busy shard took 28 s to catch up |
 | [catch-up-misses-owner-tail](catch-up-misses-owner-tail.md) | over a slow link, a restarted replica of a busy shard never became ready |
 | [catch-up-page-limit-of-small-batches](catch-up-page-limit-of-small-batches.md) | with tiny batches, a new replica gained too slowly on its owner |
@@ -241,6 +244,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [overlap-past-document-end](overlap-past-document-end.md) | an `overlap` event covered other words, or ended after the document |
 | [own-word-deletion-unmarked](own-word-deletion-unmarked.md) | `USD 1250` against `USD ` was frozen as `USD 1`, unmarked |
 | [owner-change-delays-checks](owner-change-delays-checks.md) | a backlog of conflict checks ends late if its shard moves meanwhile |
+| [panel-shows-user-ids](panel-shows-user-ids.md) | the conflict panel and the freeze notice showed IDs instead of names |
 | [partial-cut-grows-mark](partial-cut-grows-mark.md) | a mark grew over unrelated clauses, or missed a pasted part |
 | [partial-snapshot-seq-0](partial-snapshot-seq-0.md) | an `OPEN` made a gateway load one snapshot repeatedly |
 | [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
@@ -282,6 +286,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [redline-credits-bystander](redline-credits-bystander.md) | a redline credited a change to a user who had only written the text, or undone their own edit |
 | [redline-credits-copies](redline-credits-copies.md) | a redline credits a sentence of copied phrases to their writer |
 | [redline-credits-deletion-to-creator](redline-credits-deletion-to-creator.md) | a redline credited a deletion to a user who deleted nothing |
+| [redline-credits-deletion-to-restorer](redline-credits-deletion-to-restorer.md) | two restores gave a deletion to the restorer |
+| [redline-credits-inherited-format](redline-credits-inherited-format.md) | a redline credited a format to the user who retyped a number in it |
+| [redline-joins-unrelated-clauses](redline-joins-unrelated-clauses.md) | a deleted clause and a new subclause showed as one line with a changed level |
 | [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
 | [reload-after-restore-loses-text](reload-after-restore-loses-text.md) | the editor advised a reload that discards the only copy |
 | [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |
