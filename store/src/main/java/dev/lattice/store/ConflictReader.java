@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads one document's disputes, marks and pending checks from the store and the records that it may not reflect yet. */
@@ -62,23 +63,21 @@ public final class ConflictReader {
 
     /** Visits the checks of the entries in {@code (afterSeq, lastSeq]} in order, until {@code visitor} returns false. It may omit completed ones. */
     public void visitPendingChecks(long afterSeq, long lastSeq, Predicate<PendingCheck> visitor) {
-        if (afterSeq >= lastSeq) { return; }
-long[] visitedSeq = {afterSeq};
-        Predicate<PendingCheck> visitCheck = check -> {
-            boolean continues = visitor.test(check);
-            visitedSeq[0] = continues ? check.seq() : lastSeq;
-            return continues;
-        };
-        store.scanRange(
-                keys.createCheckKey(afterSeq + 1),
-                keys.createCheckKey(lastSeq + 1),
-                stored -> visitCheck.test(PendingCheck.readFrom(StoredFormat.openValue(stored.value()))));
+        if (afterSeq >= lastSeq) {
+            return;
+        }
+        long[] visitedSeq = {afterSeq};
+        Consumer<PendingCheck> visitCheck = check -> visitedSeq[0] = visitor.test(check) ? check.seq() : lastSeq;
+        store.scanRange(keys.createCheckKey(afterSeq + 1), keys.createCheckKey(lastSeq + 1), stored -> {
+            visitCheck.accept(PendingCheck.readFrom(StoredFormat.openValue(stored.value())));
+            return visitedSeq[0] < lastSeq;
+        });
         for (LogRecord record : overlay) {
             if (record instanceof LogRecord.Edit edit
                     && edit.seq() > visitedSeq[0]
                     && edit.seq() <= lastSeq
                     && !edit.originals().isEmpty()) {
-                visitCheck.test(PendingCheck.fromEdit(edit));
+                visitCheck.accept(PendingCheck.fromEdit(edit));
             }
         }
     }
