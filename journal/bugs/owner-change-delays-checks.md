@@ -4,6 +4,8 @@
 
 **Cause.** The paced checks took about 130 ms of the permitted 164 ms each. Two new epochs then stopped them for 550 ms, and two checks whose completion was not logged ran again. The pauses that the pacer saved meanwhile made up for less than that.
 
-**Open.** A higher limit of saved pauses does not help, because the pacer was idle only for that time. Shorter pauses would weaken its protection in an overload, and were not tried.
+**Fix.** The pacer is gone: [one worker](../conflict-worker.md) checks a backlog in batches of 4,096 entries.
+
+**Tried before.** A higher limit of saved pauses does not help, because the pacer was idle only for that time. Shorter pauses would weaken its protection in an overload, and were not tried.
 
 **No test.** The seed of `SeedSearchTest.conflictChecksEndInTimeDespiteOwnerChange` has since got another schedule, and passes without a fix.

@@ -22,13 +22,14 @@ class ArchitectureTest {
             "coordination",
             "store",
             "history",
+            "conflict",
             "sequencer",
             "gateway",
             "client",
             "loadgen",
             "cli");
-    private static final String[] STATE_MACHINE_PACKAGES = toPackages(
-            Stream.of("ot", "protocol", "log", "coordination", "store", "history", "sequencer", "gateway", "client"));
+    private static final String[] STATE_MACHINE_PACKAGES = toPackages(Stream.of(
+            "ot", "protocol", "log", "coordination", "store", "history", "conflict", "sequencer", "gateway", "client"));
     private static final String[] ADAPTER_PACKAGES = {
         "..netty..", "..rocksdb..", "..zookeeper..", "..disk..", "dev.lattice.gateway.auth.."
     };
@@ -45,7 +46,8 @@ class ArchitectureTest {
         "coordination, protocol runtime",
         "store, ot protocol runtime log",
         "history, ot protocol runtime store",
-        "sequencer, ot protocol runtime log store history",
+        "conflict, ot protocol",
+        "sequencer, ot protocol runtime log store history conflict",
         "gateway, ot protocol runtime",
         "client, ot protocol runtime",
         "loadgen, ot protocol runtime client"
