@@ -9,7 +9,7 @@ import {
   replaceText,
   ROUND_TRIP_MILLIS,
 } from "../support/conflict-windows.js";
-import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
+import { POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { type Scenario, test } from "../support/scenario.js";
 
@@ -168,20 +168,17 @@ test("a restore under a typist shows the typist and the restorer both wordings",
 });
 
 test("typing at one index, with typos, is no conflict", async ({ scenario }) => {
-  const { alice, bob } = await openWindows(scenario, "The buyer pays.\n");
-  await Promise.all([alice.select(14), bob.select(14)]);
-  const typeWithTypo = async ({ page }: EditorWindow, first: string, second: string) => {
-    await page.keyboard.type(`${first}x`, { delay: 60 });
-    await page.keyboard.press("Backspace");
-    await page.keyboard.type(second, { delay: 60 });
-  };
+  const { alice, bob, aliceLink } = await openWindows(scenario, "The buyer pays.\n");
+  aliceLink.holdMessages();
+  await replaceText(alice, 14, 14, " unless waix");
+  await replaceText(bob, 14, 14, " SAVE FOR FRx");
+  await bob.waitForStatus("Saved");
+  aliceLink.restore();
+  for (const editor of [alice, bob]) await editor.waitForText("The buyer pays unless waix SAVE FOR FRx.\n");
 
-  await Promise.all([typeWithTypo(alice, " unless wai", "ved"), typeWithTypo(bob, " SAVE FOR FR", "AUD")]);
+  await Promise.all([alice.press("Backspace", "v", "e", "d"), bob.press("Backspace", "A", "U", "D")]);
 
-  await expect
-    .poll(() => scenario.readText(), POLL_OPTIONS)
-    .toMatch(/^The buyer pays( unless waived| SAVE FOR FRAUD){2}\.\n$/);
-  for (const editor of [alice, bob]) await editor.waitForText(await scenario.readText());
+  await expectText(scenario, [alice, bob], "The buyer pays unless waived SAVE FOR FRAUD.\n");
   await expectMarks(scenario, [alice, bob], []);
 });
 
@@ -223,8 +220,17 @@ test("a double click resolves one conflict, and an undo shows it again", async (
   await scenario.expectConvergence(bob, "Pay 300 now.\nPay 800 now.\n");
   aliceLink.restore();
   await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
+  const button = bob.page.locator(".conflict-wording", { hasText: "alice wrote" }).getByRole("button");
+  await button.click({ trial: true });
+  // The panel's 800 ms are extended, so that the second click falls within them on a machine of any speed.
+  await bob.page.evaluate(() => {
+    window.setTimeout = new Proxy(setTimeout, {
+      apply: (setTimer, _, [callback, millis]: [() => void, number]) =>
+        setTimer(callback, millis === 800 ? 600_000 : millis),
+    });
+  });
 
-  await bob.page.locator(".conflict-wording", { hasText: "alice wrote" }).getByRole("button").dblclick({ delay: 80 });
+  await button.dblclick({ delay: 80 });
 
   await scenario.expectConvergence(alice, "Pay 500 now.\nPay 800900 now.\n");
   await expectConflict(alice, ["800900", "You wrote: 900", "bob wrote: 800"]);

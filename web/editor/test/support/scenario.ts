@@ -58,9 +58,11 @@ export class Scenario {
     options?: WindowOptions,
   ): Promise<{ editor: EditorWindow; remote: LatticeDocument }> {
     await this.createDocument(content);
+    // Each reading of bob's editing clock is 5 s later, so he has seen whatever his copy has.
+    let nowMillis = 0;
     const [editor, remote] = await Promise.all([
       this.openWindow(options),
-      this.createClient("bob").openDocument(this.documentId),
+      this.createClient("bob").openDocument(this.documentId, { getEditingTimeMillis: () => (nowMillis += 5000) }),
     ]);
     this.#remote = remote;
     return { editor, remote };
