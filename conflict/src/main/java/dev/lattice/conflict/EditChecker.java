@@ -5,6 +5,7 @@ import static dev.lattice.conflict.Dispute.LOST_CHANGE;
 import dev.lattice.conflict.ActionReader.DeclaredAction;
 import dev.lattice.conflict.Identities.Repetition;
 import dev.lattice.conflict.Repairs.Duplicate;
+import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Range;
@@ -199,7 +200,10 @@ final class EditChecker {
         disputes.addDispute(duplicate.redundant(), LOST_CHANGE, false, parties);
         Hunk firstHunk = window.findInsertion(first.getFirstId());
         var others = found.collisions().stream()
-                .filter(collision -> collision.rival() != firstHunk)
+                .map(collision -> collision.rival() == firstHunk
+                        ? new Collision(firstHunk, collision.shared().intersect(hunk.inserted))
+                        : collision)
+                .filter(collision -> !collision.shared().isEmpty())
                 .toList();
         return rules.addDisputes(hunk, new Collisions(others, found.unseenDeletions(), true), false);
     }

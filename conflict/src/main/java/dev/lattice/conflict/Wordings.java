@@ -70,7 +70,11 @@ final class Wordings {
             int end = view.indexOf(rightId);
             if ((left.isEmpty() ? searchStart == 0 : start > 0) && end >= 0) {
                 IdList wording = view.slice(start, end);
-                return start <= end && isOffered(wording, party, ids, view) ? wording : null;
+                return start <= end
+                                && isOffered(wording, party, ids, view)
+                                && !revertsLaterEdit(wording, party, passage, ids)
+                        ? wording
+                        : null;
             }
             if (radius > MAX_WORDING_LENGTH || view.getRunCount() > MAX_WORDING_LENGTH / 16) {
                 return null;
@@ -112,6 +116,30 @@ final class Wordings {
                         >= wording.getLength()
                 && window.selectPresent(wording).subtract(ids).isEmpty()
                 && ids.intersect(view).subtract(wording).isEmpty();
+    }
+
+    /** Returns whether choosing {@code wording} would revert an edit whose author had seen that of {@code party}. */
+    private boolean revertsLaterEdit(IdList wording, Party party, Passage passage, IdList ids) {
+        List<Edit> edits = new ArrayList<>();
+        window.removals.visitRuns(wording, (startId, endId, removal) -> {
+            if (removal != null && removal.isAbsent()) {
+                edits.add(window.getEdit(removal.seq()));
+            }
+        });
+        IdList surplus = ids.subtract(wording);
+        for (int run = 0; run < surplus.getRunCount(); run++) {
+            Edit origin = window.findEdit(Window.getOriginSeq(surplus.getRunStart(run)));
+            if (origin != null
+                    && passage.parties().stream()
+                            .noneMatch(
+                                    other -> other.client().equals(origin.client) && other.editSeq() >= origin.seq)) {
+                edits.add(origin);
+            }
+        }
+        return edits.stream()
+                .anyMatch(edit -> edit.seq > party.editSeq()
+                        && (edit.client.equals(party.client())
+                                || (edit.action != null && edit.action.seenSeq() >= party.editSeq())));
     }
 
     /** Present characters have their current formats, so that a choice loses none. */

@@ -48,6 +48,8 @@ final class SafetyOracle {
 
     private record FamilyFault(String reason, long seq) {}
 
+    private static final String GAP_IN_FORMAT = "gap in format";
+
     private final Set<Key> writtenKeys = new HashSet<>();
     private final Set<Key> optionalKeys = new HashSet<>();
     private final Map<Integer, List<LoggedEvent>> eventsByFamily = new HashMap<>();
@@ -61,11 +63,16 @@ final class SafetyOracle {
                 .map(character -> character.tag().family)
                 .filter(family -> !families.add(family))
                 .forEach(duplicatedFamilies::add);
-        // Composition keeps only the last format of a character.
+        // Composition keeps only the last format of a character, and none of one that it deletes.
         Map<Integer, Event> lastFormats = new HashMap<>();
         actions.forEach(action -> action.events.stream()
-                .filter(event -> event.event instanceof Format)
+                .filter(event -> event.event instanceof Format || event.event instanceof Deletion)
                 .forEach(event -> lastFormats.put(event.family, event.event)));
+        lastFormats.values().forEach(event -> {
+            if (event instanceof Format format) {
+                format.families.removeIf(family -> lastFormats.get(family) instanceof Deletion);
+            }
+        });
         for (UserAction action : actions) {
             writtenKeys.addAll(action.writtenKeys);
             for (int family : action.dismissedFamilies) {
@@ -88,6 +95,14 @@ final class SafetyOracle {
                 compareEvents(family, other.event, logged.event, logged.seq);
             }
         }
+        // A user who restores a character that it deleted agrees with another one who did.
+        if (logged.event instanceof Revival
+                && events.stream()
+                        .anyMatch(other -> other.client.equals(logged.client) && other.event instanceof Deletion)
+                && events.stream()
+                        .anyMatch(other -> !other.client.equals(logged.client) && other.event instanceof Revival)) {
+            faultsByFamily.remove(family);
+        }
         events.add(logged);
     }
 
@@ -102,7 +117,7 @@ final class SafetyOracle {
                 && second instanceof Format format
                 && format.isStruck
                 && format.families.contains(insertion.rightFamily)) {
-            faultsByFamily.put(insertion.family, new FamilyFault("gap in format", seq));
+            faultsByFamily.put(insertion.family, new FamilyFault(GAP_IN_FORMAT, seq));
         }
     }
 
@@ -124,18 +139,22 @@ final class SafetyOracle {
         }
         Map<Integer, Integer> counts = new HashMap<>();
         head.forEach(character -> counts.merge(character.tag().family, 1, Integer::sum));
-        Map<Integer, Long> lastSeqs = new HashMap<>();
-        head.forEach(character -> lastSeqs.merge(character.tag().family, character.tag().seq, Math::max));
+        Map<Integer, Tagged.Tag> lastTags = new HashMap<>();
+        head.forEach(character -> lastTags.merge(
+                character.tag().family, character.tag(), (first, second) -> first.seq >= second.seq ? first : second));
         for (int index = 0; index < head.size(); index++) {
             int family = head.get(index).tag().family;
             FamilyFault fault = duplicatedFamilies.contains(family) ? null : faultsByFamily.get(family);
             boolean isDuplicate = counts.getOrDefault(family, 0) > 1 && !acceptedFamilies.contains(family);
-            if (head.get(index).value() != ' ' && (isDuplicate || fault != null)) {
+            boolean isFormatted = fault != null
+                    && fault.reason.equals(GAP_IN_FORMAT)
+                    && head.get(index).isStruck();
+            if (head.get(index).value() != ' ' && (isDuplicate || (fault != null && !isFormatted))) {
                 faults.add(new Fault(
                         isDuplicate || fault == null ? "duplicate" : fault.reason,
                         index,
                         index + 1,
-                        isDuplicate && head.get(index).tag().seq < lastSeqs.getOrDefault(family, 0L)));
+                        isDuplicate && head.get(index).tag() != lastTags.get(family)));
             }
         }
         return faults;

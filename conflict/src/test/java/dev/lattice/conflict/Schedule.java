@@ -66,6 +66,8 @@ final class Schedule {
     final List<SimulatedEditor> editors = new ArrayList<>();
     Consumer<String> onGesture = description -> {};
     private final SplittableRandom random;
+    private boolean isOpaque;
+    private int opaqueCount;
 
     Schedule(long seed) {
         random = new SplittableRandom(seed);
@@ -172,6 +174,7 @@ final class Schedule {
     private void performGesture(Gesture gesture, SimulatedEditor editor, Deque<Runnable> keys) {
         String text = editor.getText();
         SimulatedClient client = editor.client;
+        isOpaque = client.isOpaque;
         int[] word = drawMatch(text, "\\S+");
         int[] line = drawMatch(text, ".*\n");
         int[] selection = drawSelection(text);
@@ -279,8 +282,9 @@ final class Schedule {
         return Pattern.compile(pattern).matcher(text).results().toList();
     }
 
+    /** The words of an opaque client are unique, so that it never inserts by chance what it has deleted. */
     private String drawWords(int count) {
-        return drawText(random, 1, count).strip();
+        return drawText(random, 1, count).strip() + (isOpaque ? "X" + opaqueCount++ : "");
     }
 
     private <T> T drawItem(List<T> items) {

@@ -70,6 +70,11 @@ final class Script {
         return this;
     }
 
+    Script redo(SimulatedEditor editor) {
+        editor.applyStep(false);
+        return this;
+    }
+
     Script restore(SimulatedEditor editor, long seq) {
         editor.restoreVersion(seq);
         return this;

@@ -12,7 +12,7 @@ import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +41,7 @@ final class SimulatedEditor {
         long seenSeq;
         Set<Key> oldKeys = Set.of();
         final List<RemovedRun> removedRuns = new ArrayList<>();
-        final Set<Tag> insertedTags = new HashSet<>();
+        final Set<Tag> insertedTags = new LinkedHashSet<>();
         final Map<Tag, Boolean> previousFormats = new HashMap<>();
         final List<Located> lostInserts = new ArrayList<>();
         final List<Located> lostFormats = new ArrayList<>();
@@ -175,19 +175,21 @@ final class SimulatedEditor {
         clipboard = submitEdit(Delta.deleteAt(start, end - start), new Intent());
     }
 
-    /** The first paste after a cut declares the cut characters as its source. */
+    /** The first paste after a cut declares the cut characters as its source. An opaque client revises them, so none can be derived. */
     void pasteAt(int index) {
         if (clipboard == null) {
             return;
         }
         List<Located> characters = clipboard.removedRuns.get(0).characters;
         var intent = new Intent();
-        intent.sources = characters.stream()
-                .map(located -> client.isOpaque ? new Located(located.character, null) : located)
-                .toList();
+        intent.sources = client.isOpaque ? List.of() : characters;
         intent.oldKeys = clipboard.oldKeys;
         clipboard = null;
-        submitEdit(insertCharacters(Delta.builder().retain(index), characters).build(), intent);
+        submitEdit(
+                insertCharacters(Delta.builder().retain(index), characters)
+                        .insert(client.isOpaque ? "X" : "")
+                        .build(),
+                intent);
     }
 
     void applyStep(boolean isUndo) {
