@@ -8,6 +8,7 @@ import java.util.List;
  * @param readableSeq the earliest version that the author may read, or 0 if that includes all that the action names
  * @param changes as they apply to its screen
  * @param removed all that it deletes from its screen
+ * @param formatted all that it formats there
  */
 record Action(
         Edit edit,
@@ -17,4 +18,5 @@ record Action(
         boolean isOpaque,
         boolean isContinuation,
         List<Change> changes,
-        IdList removed) {}
+        IdList removed,
+        IdList formatted) {}

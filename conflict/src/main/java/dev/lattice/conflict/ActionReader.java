@@ -165,8 +165,8 @@ final class ActionReader {
         if (!isAsLogged && !Screens.fitsScreen(outline, screen)) {
             return null;
         }
-        IdList removed = listRemoved(changes, screen);
-        if (!isAsLogged && !(removed.containsAll(listRemoved(edit.changes, before)) && wereRemoved(removed))) {
+        IdList removed = listChanged(changes, screen, false);
+        if (!isAsLogged && !(removed.containsAll(listChanged(edit.changes, before, false)) && wereRemoved(removed))) {
             return null;
         }
         References references = declaration.references();
@@ -185,7 +185,8 @@ final class ActionReader {
                 declaration.isOpaque(),
                 declaration.isContinuation(),
                 changes,
-                removed.concat(lostRemovals));
+                removed.concat(lostRemovals),
+                listChanged(changes, screen, true));
         edit.screen = isAsLogged ? after : screen.applyDelta(outline, edit.inserted);
         var reader = new HunkReader(window, action);
         List<Hunk> hunks = reader.readHunks(changes, screen, edit.screen, lostNeighbor);
@@ -230,14 +231,14 @@ final class ActionReader {
         return isKey || action.isContinuation() || !removed.isEmpty();
     }
 
-    private IdList listRemoved(List<Change> changes, IdRope base) {
-        var removed = new IdList.Builder();
+    private IdList listChanged(List<Change> changes, IdRope base, boolean isFormat) {
+        var changed = new IdList.Builder();
         for (Change change : changes) {
-            if (!change.isFormat()) {
-                removed.addAll(base.slice(change.index(), change.getEndIndex()));
+            if (change.isFormat() == isFormat) {
+                changed.addAll(base.slice(change.index(), change.getEndIndex()));
             }
         }
-        return removed.build();
+        return changed.build();
     }
 
     private boolean wereRemoved(IdList ids) {

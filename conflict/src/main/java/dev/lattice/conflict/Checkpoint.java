@@ -26,6 +26,10 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
     /** The label offset of {@code dispute} is the label of the first character. */
     record Run(long seq, int index, int length, Dispute dispute) {}
 
+    static Checkpoint createEmpty(long seq) {
+        return new Checkpoint(seq, 0, List.of(), Map.of());
+    }
+
     /** Keeps the disputes of the text that was deleted last, and none from before {@code oldestSeq}. */
     Checkpoint limitDeletedRuns(long oldestSeq) {
         List<Run> sorted = new ArrayList<>(runs);

@@ -3,16 +3,26 @@ package dev.lattice.conflict;
 import static dev.lattice.conflict.Dispute.LOST_CHANGE;
 import static dev.lattice.conflict.Dispute.NO_FAULT;
 
-import dev.lattice.conflict.Passages.DisputedRun;
 import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Decides what one hunk disputes: the changes that its collisions lose, the text that nobody wrote, and the passage around both. */
 final class CollisionRules {
     /** So many deleted characters are taken to be more than whitespace. */
     private static final int MAX_WHITESPACE_LENGTH = 8;
+
+    /** Two users who delete the same shorter text, or the same wording, are taken not to move it. */
+    private static final int MIN_MOVE_LENGTH = 12;
+
+    /** The keys after a colliding hunk that belong to its wording. */
+    private static final int MAX_FOLLOWING_KEY_COUNT = 256;
 
     private final Window window;
     private final Disputes disputes;
@@ -54,7 +64,10 @@ final class CollisionRules {
         boolean isHead = hunk.getEdit().seq == window.getHeadSeq();
         boolean hasFault = hunk.screenChange != null
                 && new WrittenText(window, disputes, hunk, found).checkFragments(allParties, isHead && isScreenKnown);
-        if (adjacentRivals.isEmpty() || !(hasFault || (isHead && adjoinsFault(hunk)))) {
+        if (isHead && hunk.getEdit().isTyping && continuesDisputedKey(hunk)) {
+            disputes.addDispute(hunk.inserted, NO_FAULT, false, allParties);
+        }
+        if (adjacentRivals.isEmpty() || !(hasFault || losesOwnText || (isHead && adjoinsDispute(hunk)))) {
             return 0;
         }
         return extendPassage(hunk, adjacentRivals, allParties, isHead);
@@ -77,8 +90,14 @@ final class CollisionRules {
                 || !rivalAccepted.intersect(hunk.removed).isEmpty()) {
             disputes.addDispute(accepted.concat(rivalAccepted), LOST_CHANGE, false, parties);
         }
+        boolean isEqualDeletion = !removed.isEmpty()
+                && hunk.removed.equals(rival.removed)
+                && (removed.getLength() < MIN_MOVE_LENGTH || disputes.runs.get(removed.getFirstId()) != null);
         disputes.addDispute(removed.concat(reverted), LOST_CHANGE, false, parties);
-        if ((mayBeMove(hunk) || mayBeMove(rival)) && hunk.inserted.isEmpty() && rival.inserted.isEmpty()) {
+        if ((mayBeMove(hunk) || mayBeMove(rival))
+                && hunk.inserted.isEmpty()
+                && rival.inserted.isEmpty()
+                && !isEqualDeletion) {
             disputeSuccessors(removed, parties);
         }
         boolean isOverridden = removed.getLength() > MAX_WHITESPACE_LENGTH
@@ -103,66 +122,100 @@ final class CollisionRules {
         if (other.inserted.isEmpty() || other.hasFormat(format.format)) {
             return;
         }
-        boolean isInside = other.screenEnds.getLength() == 2 && format.formatted.containsAll(other.screenEnds);
+        boolean isInside =
+                other.screenEnds.getLength() == 2 && format.action.formatted().containsAll(other.screenEnds);
+        boolean extendsWord = !other.wordParts.intersect(shared).isEmpty();
         boolean splitsLine = marksLines && !shared.intersect(other.lineEnd).isEmpty();
-        boolean lacksFormat = isInside || splitsLine || !removed.isEmpty();
+        boolean lacksFormat = isInside || extendsWord || splitsLine || !removed.isEmpty();
         disputes.addDispute(
                 lacksFormat ? other.inserted : shared.intersect(other.inserted), LOST_CHANGE, false, parties);
     }
 
-    private boolean adjoinsFault(Hunk hunk) {
+    /** Returns whether {@code hunk} follows a key of its client whose dispute its author has not seen. */
+    private boolean continuesDisputedKey(Hunk hunk) {
+        long leftId = hunk.screenEnds.getFirstId();
+        Dispute dispute = disputes.runs.get(leftId);
+        Edit origin = dispute == null ? null : window.findEdit(Window.getOriginSeq(leftId));
+        return dispute != null
+                && origin != null
+                && origin.client == hunk.getEdit().client
+                && dispute.firstSeq() > hunk.action.seenSeq();
+    }
+
+    private boolean adjoinsDispute(Hunk hunk) {
         int reach = hunk.neighbors.getLength() + 1;
         int end = hunk.loggedIndex + hunk.inserted.getLength();
         return hunk.loggedIndex >= 0
-                && Passages.listRuns(disputes, window.getHead(), hunk.loggedIndex - reach, end + reach).stream()
-                        .map(DisputedRun::dispute)
-                        .anyMatch(dispute -> dispute.faults() != NO_FAULT);
+                && !Passages.listRuns(disputes, window.getHead(), hunk.loggedIndex - reach, end + reach)
+                        .isEmpty();
     }
 
     /** Adds the text and the changed words of each hunk, so that the passage has every wording. A moved text is added only where it is hit. */
     private int extendPassage(Hunk hunk, List<Collision> collisions, List<Party> allParties, boolean isHead) {
         int reach = 0;
         boolean addsOwnText = false;
+        Map<Hunk, List<Hunk>> keysByRival = listFollowingKeys(hunk, collisions);
         for (Collision collision : collisions) {
             Hunk rival = collision.rival();
+            int keyLength = keysByRival.getOrDefault(rival, List.of()).stream()
+                    .mapToInt(key -> key.inserted.getLength())
+                    .sum();
             reach = Math.max(
                     reach,
                     rival.inserted.getLength()
+                            + keyLength
                             + Math.min(rival.neighbors.getLength(), 2 * ConflictDetector.MAX_WORD_LENGTH));
             addsOwnText = addsOwnText
                     || !hunk.hasReturned()
                     || !collision.shared().subtract(hunk.inserted).isEmpty();
         }
         reach += Math.min(hunk.neighbors.getLength(), 2 * ConflictDetector.MAX_WORD_LENGTH) + 1;
-        IdList nearby = IdList.EMPTY;
+        UnaryOperator<IdList> selectNear = UnaryOperator.identity();
         if (isHead && !hunk.loggedChanges.isEmpty()) {
             int end = hunk.loggedChanges.get(hunk.loggedChanges.size() - 1).getResultEndIndex();
-            nearby = window.getHead().slice(hunk.loggedChanges.get(0).resultIndex() - reach, end + reach);
+            IdList nearby = window.getHead().slice(hunk.loggedChanges.get(0).resultIndex() - reach, end + reach);
             window.work.addUnits(nearby.getRunCount());
+            selectNear = ids -> ids.intersect(nearby);
         }
         for (Collision collision : collisions) {
             Hunk rival = collision.rival();
             IdList text = collision.shared().subtract(rival.inserted).isEmpty() && rival.hasReturned()
                     ? collision.shared().subtract(hunk.separators)
                     : rival.inserted;
-            IdList neighbors = Touches.isHiddenFrom(rival, hunk.action) ? IdList.EMPTY : rival.wordParts;
+
             List<Party> parties = List.of(allParties.get(0), rival.toParty());
-            disputeText(
-                    rival,
-                    isHead ? text.intersect(nearby) : text,
-                    isHead ? neighbors.intersect(nearby) : neighbors,
-                    NO_FAULT,
-                    parties);
+            disputeText(rival, selectNear.apply(text), selectNear.apply(rival.wordParts), NO_FAULT, parties);
+            for (Hunk key : keysByRival.getOrDefault(rival, List.of())) {
+                disputes.addDispute(
+                        selectNear.apply(key.inserted), NO_FAULT, false, List.of(allParties.get(0), key.toParty()));
+            }
         }
         if (addsOwnText) {
-            disputeText(
-                    hunk,
-                    hunk.inserted,
-                    isHead ? hunk.wordParts.intersect(nearby) : hunk.wordParts,
-                    NO_FAULT,
-                    allParties);
+            disputeText(hunk, hunk.inserted, selectNear.apply(hunk.wordParts), NO_FAULT, allParties);
         }
         return reach;
+    }
+
+    /** Returns the keys with which each rival has typed on, if those have no collision of their own. */
+    private Map<Hunk, List<Hunk>> listFollowingKeys(Hunk hunk, List<Collision> collisions) {
+        Map<Hunk, List<Hunk>> keysByRival = new HashMap<>();
+        Set<Hunk> rivals = new HashSet<>();
+        collisions.forEach(collision -> rivals.add(collision.rival()));
+        for (Collision collision : collisions) {
+            List<Hunk> keys = new ArrayList<>(0);
+            Hunk key = collision.rival().findNextKey();
+            for (;
+                    key != null
+                            && !rivals.contains(key)
+                            && key.action.seenSeq() < hunk.getEdit().seq
+                            && keys.size() < MAX_FOLLOWING_KEY_COUNT;
+                    key = key.findNextKey()) {
+                keys.add(key);
+            }
+            window.work.addUnits(keys.size());
+            keysByRival.put(collision.rival(), keys);
+        }
+        return keysByRival;
     }
 
     /** Marks a hunk whose collisions are unknown. */

@@ -8,7 +8,6 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Original;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +62,7 @@ public final class ConflictDetector {
 
     /** Returns a detector at version {@code seq}, in which nothing is disputed. */
     public static ConflictDetector create(EditLog log, long seq) {
-        var checkpoint = new Checkpoint(seq, 0, List.of(), Map.of());
-        return new ConflictDetector(log, checkpoint, seq, MAX_REPLAY_COUNT, REPLAY_MARGIN_COUNT);
+        return new ConflictDetector(log, Checkpoint.createEmpty(seq), seq, MAX_REPLAY_COUNT, REPLAY_MARGIN_COUNT);
     }
 
     /** Returns a detector at the version of {@code checkpoint}. It reads that version, and no entry. */

@@ -33,6 +33,9 @@ final class Edit {
     @Nullable
     IdRope screenBefore;
 
+    @Nullable
+    Edit nextOwnEdit;
+
     boolean isParty;
 
     /** Whether it is one key, continues a run of keys, or corrects what its client has just typed. */

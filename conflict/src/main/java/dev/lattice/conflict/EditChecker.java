@@ -5,12 +5,12 @@ import static dev.lattice.conflict.Dispute.LOST_CHANGE;
 import dev.lattice.conflict.ActionReader.DeclaredAction;
 import dev.lattice.conflict.Identities.Repetition;
 import dev.lattice.conflict.Repairs.Duplicate;
-import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -150,6 +150,8 @@ final class EditChecker {
         boolean isChecked = mode == Mode.CHECK && (isConcurrent || !disputes.isEmpty() || !duplicates.isEmpty());
         int reach = 0;
         int nextIndex = 0;
+        // The hunks that have already inserted what this action restores or chooses.
+        Set<Hunk> equalHunks = new HashSet<>();
         for (Hunk hunk : action.hunks()) {
             int firstIndex = nextIndex;
             while (nextIndex < duplicates.size()
@@ -165,7 +167,8 @@ final class EditChecker {
                         ? repairs.findDuplicate(hunk, repetitions, found.collisions())
                         : null;
                 reach = isChecked
-                        ? Math.max(reach, addDisputes(hunk, found, repetitions, duplicate, action.isKnown()))
+                        ? Math.max(
+                                reach, addDisputes(hunk, found, repetitions, duplicate, equalHunks, action.isKnown()))
                         : reach;
             }
             if (mode == Mode.CHECK && !action.isKnown()) {
@@ -177,7 +180,12 @@ final class EditChecker {
     }
 
     private int addDisputes(
-            Hunk hunk, Collisions found, List<Repetition> repetitions, @Nullable Duplicate duplicate, boolean isKnown) {
+            Hunk hunk,
+            Collisions found,
+            List<Repetition> repetitions,
+            @Nullable Duplicate duplicate,
+            Set<Hunk> equalHunks,
+            boolean isKnown) {
         if (!found.isComplete()) {
             rules.disputeHunk(hunk);
         }
@@ -186,7 +194,7 @@ final class EditChecker {
                 IdList copies = repetition.getOriginal().concat(repetition.getCopy());
                 disputes.addDispute(copies, LOST_CHANGE, false, listParties(hunk, repetition.startId()));
             }
-            return rules.addDisputes(hunk, found, isKnown);
+            return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk.inserted), isKnown);
         }
         boolean isOwnCopy = duplicate.redundant().equals(hunk.inserted);
         IdList first = isOwnCopy ? duplicate.kept() : duplicate.redundant();
@@ -195,17 +203,15 @@ final class EditChecker {
         disputes.removeFault(
                 first, LOST_CHANGE, dispute -> dispute.parties().size() > 1 && includesAll(parties, dispute.parties()));
         if (!isOwnCopy) {
+            disputes.removeFault(first, Dispute.UNWRITTEN_TRIPLE | Dispute.UNWRITTEN_WORD, dispute -> true);
             repetitions.forEach(repetition -> disputes.addCopy(repetition, true));
         }
         disputes.addDispute(duplicate.redundant(), LOST_CHANGE, false, parties);
         Hunk firstHunk = window.findInsertion(first.getFirstId());
-        var others = found.collisions().stream()
-                .map(collision -> collision.rival() == firstHunk
-                        ? new Collision(firstHunk, collision.shared().intersect(hunk.inserted))
-                        : collision)
-                .filter(collision -> !collision.shared().isEmpty())
-                .toList();
-        return rules.addDisputes(hunk, new Collisions(others, found.unseenDeletions(), true), false);
+        if (firstHunk != null) {
+            equalHunks.add(firstHunk);
+        }
+        return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk.inserted), isKnown && !isOwnCopy);
     }
 
     private static boolean includesAll(List<Party> parties, List<Party> others) {

@@ -22,7 +22,7 @@ final class Fragments {
      * @param marked the middle of a triple, or a whole word
      * @param fault what it is if nobody wrote it
      * @param isSeparator whether {@code marked} is a space or punctuation
-     * @param hasSpace whether it has whitespace, or starts the document
+     * @param hasSpace whether it has whitespace or an ideograph, which needs none, or starts the document
      */
     record Fragment(long hash, IdList ids, IdList marked, int fault, boolean isSeparator, boolean hasSpace) {}
 
@@ -105,7 +105,7 @@ final class Fragments {
         for (int index = start; index < end; index++) {
             char unit = index < 0 || index >= text.length() ? '\n' : text.charAt(index);
             hash = Long.rotateLeft((hash ^ (unit == '\n' ? NEWLINE_KEY : ids[index])) * HASH_MULTIPLIER, 29);
-            hasSpace |= Character.isWhitespace(unit);
+            hasSpace |= Character.isWhitespace(unit) || Character.isIdeographic(unit);
             if (unit != '\n' || !isTriple) {
                 members.addRun(ids[index], ids[index] + 1);
             }

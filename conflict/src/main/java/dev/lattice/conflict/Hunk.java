@@ -97,6 +97,31 @@ final class Hunk {
         return !inserted.isEmpty() && Window.getOriginSeq(inserted.getFirstId()) < getEdit().seq;
     }
 
+    /** Returns the next hunk of its client, if that is a key at the same caret. */
+    @Nullable
+    Hunk findNextKey() {
+        Edit next = getEdit().nextOwnEdit;
+        if (next == null || !next.isTyping || screenEnds.isEmpty()) {
+            return null;
+        }
+        Hunk key = next.hunks.get(0);
+        boolean followsText = !inserted.isEmpty() && key.screenEnds.getFirstId() == inserted.getLastId();
+        return followsText || key.screenEnds.getLastId() == screenEnds.getLastId() ? key : null;
+    }
+
+    /** Returns this hunk without what depends on its text and on the text around it. */
+    Hunk redactNeighbors() {
+        var redacted = new Hunk(action, screenIndex);
+        redacted.removed = removed;
+        redacted.formatted = formatted;
+        redacted.inserted = inserted;
+        redacted.format = format;
+        redacted.ends = ends;
+        redacted.screenEnds = screenEnds;
+        redacted.screenChange = screenChange;
+        return redacted;
+    }
+
     Party toParty() {
         return new Party(getEdit().client, getEdit().seq, action.seenSeq(), action.readableSeq(), screenIndex);
     }

@@ -21,7 +21,21 @@ final class Touches {
      * @param unseenDeletions concurrent hunks beside it whose deletion of text that its author knew is already on its screen
      * @param isComplete false if older concurrent hunks were left out
      */
-    record Collisions(List<Collision> collisions, List<Hunk> unseenDeletions, boolean isComplete) {}
+    record Collisions(List<Collision> collisions, List<Hunk> unseenDeletions, boolean isComplete) {
+        /** Leaves out the collisions with {@code rivals}, except at {@code keptIds}. */
+        Collisions withoutRivals(Set<Hunk> rivals, IdList keptIds) {
+            if (rivals.isEmpty()) {
+                return this;
+            }
+            List<Collision> remaining = collisions.stream()
+                    .map(collision -> rivals.contains(collision.rival)
+                            ? new Collision(collision.rival, collision.shared.intersect(keptIds))
+                            : collision)
+                    .filter(collision -> !collision.shared.isEmpty())
+                    .toList();
+            return new Collisions(remaining, unseenDeletions, isComplete);
+        }
+    }
 
     /**
      * @param seq the head when it was added
@@ -88,7 +102,10 @@ final class Touches {
                                 .computeIfAbsent(rival, key -> new IdList.Builder())
                                 .addAll(shared);
                         if (++count > MAX_RIVAL_COUNT) {
-                            isComplete[0] = action.edit().isRepair();
+                            // A plain insert loses no change, and its fragments are checked anyway.
+                            isComplete[0] = action.edit().isRepair()
+                                    || action.edit().isTyping
+                                    || (hunk.removed.isEmpty() && hunk.formatted.isEmpty() && !hunk.hasReturned());
                             break;
                         }
                     }
@@ -97,7 +114,8 @@ final class Touches {
             }
         });
         List<Collision> collisions = new ArrayList<>(sharedByRival.size());
-        sharedByRival.forEach((rival, shared) -> collisions.add(new Collision(rival, shared.build())));
+        sharedByRival.forEach((rival, shared) -> collisions.add(
+                new Collision(isHiddenFrom(rival, action) ? rival.redactNeighbors() : rival, shared.build())));
         collisions.sort(Comparator.comparingLong(collision -> collision.rival.getEdit().seq));
         return new Collisions(collisions, List.copyOf(unseenDeletions), isComplete[0]);
     }
@@ -108,7 +126,8 @@ final class Touches {
                 && seq <= action.screenSeq()
                 && !rival.removed.isEmpty()
                 && !rival.getEdit().isTyping
-                && !isHiddenFrom(rival, action);
+                && !isHiddenFrom(rival, action)
+                && !window.isPresent(rival.removed.getFirstId());
     }
 
     /** Returns whether the neighbors of {@code rival} may depend on text that the author of {@code action} may not read. */
@@ -131,12 +150,8 @@ final class Touches {
     }
 
     private boolean hasHiddenText(Hunk rival, long readableSeq) {
-        IdList ids = rival.ends;
-        for (IdList text : List.of(rival.removed, rival.inserted)) {
-            if (!text.isEmpty()) {
-                ids = ids.concat(IdList.fromRun(text.getFirstId(), 1)).concat(IdList.fromRun(text.getLastId(), 1));
-            }
-        }
-        return !window.selectHidden(ids, readableSeq).isEmpty();
+        return !rival.action.removed().isEmpty()
+                || !window.selectHidden(rival.ends.concat(rival.inserted), readableSeq)
+                        .isEmpty();
     }
 }

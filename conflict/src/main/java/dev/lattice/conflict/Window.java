@@ -33,6 +33,7 @@ final class Window {
     private final Map<EditId, Edit> editsById = new HashMap<>();
     private final Map<Client, Client> clients = new HashMap<>();
 
+    private final Map<Client, Edit> lastEdits = new HashMap<>();
     private IdRope head;
 
     /** {@code content} is version {@code baseSeq}, and follows the head from now on. */
@@ -114,6 +115,10 @@ final class Window {
         long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
         var edit = new Edit(logged, client, foreignSeq);
         edits.add(edit);
+        Edit lastOwnEdit = lastEdits.put(client, edit);
+        if (lastOwnEdit != null) {
+            lastOwnEdit.nextOwnEdit = edit;
+        }
 
         editsById.put(new EditId(client, logged.clientSeq()), edit);
         for (Change change : edit.changes) {

@@ -52,9 +52,10 @@ final class WrittenText {
         boolean hasFault = false;
         for (Fragment fragment : listCreatedInLog(null)) {
             boolean isWord = fragment.fault() == Dispute.UNWRITTEN_WORD;
-            if (!(isWord && fragment.isSeparator())
-                    && !(isWritten(fragment)
-                            && fragment.marked().intersect(misread).isEmpty())) {
+            boolean isMisread = !(hunk.hasReturned() ? fragment.ids() : fragment.marked())
+                    .intersect(misread)
+                    .isEmpty();
+            if (!(isWord && fragment.isSeparator()) && (isMisread || !isWritten(fragment))) {
                 disputes.addDispute(fragment.marked(), fragment.fault(), fragment.isSeparator(), parties);
                 hasFault = true;
             } else if (endsFaults) {
@@ -75,7 +76,8 @@ final class WrittenText {
         for (Hunk rival : found.unseenDeletions()) {
             boolean isAimedAtDeleted = hunk.inserted.isEmpty()
                     && !hunk.screenEnds.intersect(rival.neighbors).isEmpty();
-            misread = misread.concat(isAimedAtDeleted ? rival.neighbors : rival.wordParts);
+            misread = misread.concat(
+                    hunk.hasReturned() ? rival.ends : isAimedAtDeleted ? rival.neighbors : rival.wordParts);
         }
         return misread;
     }
@@ -98,7 +100,19 @@ final class WrittenText {
             }
         }
         return writtenHashes.contains(fragment.hash())
-                || (fragment.fault() == Dispute.UNWRITTEN_TRIPLE && fragment.hasSpace() && sharesIndexWithTypist());
+                || (fragment.fault() == Dispute.UNWRITTEN_TRIPLE
+                        && fragment.hasSpace()
+                        && !isDisputedSpace(fragment)
+                        && sharesIndexWithTypist());
+    }
+
+    /** Keys never give a space a fault, so this one has another cause, such as a new line before it. */
+    private boolean isDisputedSpace(Fragment triple) {
+        Dispute dispute = disputes.runs.get(triple.marked().getFirstId());
+        return hunk.getEdit().isTyping
+                && dispute != null
+                && (dispute.faults() & Dispute.UNWRITTEN_TRIPLE) != 0
+                && window.readText(triple.marked(), 0).equals(" ");
     }
 
     /** Adds what {@code author} writes without the keys of other users that have only just appeared. */
@@ -112,6 +126,8 @@ final class WrittenText {
     private boolean sharesIndexWithTypist() {
         if (sharesIndexWithTypist == null) {
             sharesIndexWithTypist = isTypingOrReturning(hunk)
+                    && !(hunk.getEdit().isTyping && hunk.getEdit().insertedText.contains("\n"))
+                    && (!hunk.inserted.isEmpty() || followsOwnKey())
                     && listCreatedInLog(ids -> removeUnseenKeys(ids, hunk.action)).stream()
                             .allMatch(fragment -> fragment.fault() == Dispute.UNWRITTEN_WORD
                                     || writtenHashes.contains(fragment.hash()));
@@ -119,8 +135,23 @@ final class WrittenText {
         return sharesIndexWithTypist;
     }
 
-    private static boolean isTypingOrReturning(Hunk hunk) {
-        return hunk.getEdit().isTyping || (hunk.removed.isEmpty() && hunk.hasReturned());
+    private boolean followsOwnKey() {
+        Edit origin = window.findEdit(Window.getOriginSeq(hunk.screenEnds.getFirstId()));
+        return origin != null && origin.isTyping && origin.client == hunk.getEdit().client;
+    }
+
+    /** Text that returns counts if it is what another user was typing in. */
+    private boolean isTypingOrReturning(Hunk author) {
+        return author.getEdit().isTyping
+                || (author == hunk
+                        && hunk.removed.isEmpty()
+                        && hunk.hasReturned()
+                        && found.collisions().stream()
+                                .map(Collision::rival)
+                                .anyMatch(rival -> rival.getEdit().isTyping
+                                        && !rival.screenEnds
+                                                .intersect(hunk.inserted)
+                                                .isEmpty()));
     }
 
     private IdList removeUnseenKeys(IdList ids, Action action) {
@@ -133,7 +164,10 @@ final class WrittenText {
                     && origin.client != action.edit().client
                     && (origin.seq <= action.screenSeq()
                             || action.edit().timeMillis - origin.timeMillis <= MAX_DISPLAY_DELAY_MILLIS);
-            kept.addRun(ids.getRunStart(run), isUnseenKey ? ids.getRunStart(run) : ids.getRunEnd(run));
+            IdList keys = IdList.fromRun(ids.getRunStart(run), (int) (ids.getRunEnd(run) - ids.getRunStart(run)));
+            boolean isRemoved =
+                    isUnseenKey && window.readText(keys, action.readableSeq()).indexOf('\n') < 0;
+            kept.addRun(ids.getRunStart(run), isRemoved ? ids.getRunStart(run) : ids.getRunEnd(run));
         }
         window.work.addUnits(ids.getRunCount() / 4);
         return kept.build();
@@ -142,9 +176,15 @@ final class WrittenText {
     private void addWritten(Hunk author, List<Fragment> fragments) {
         Action action = author.action;
         for (Fragment fragment : fragments) {
-            if (window.selectSeen(fragment.ids(), action.edit(), action.seenSeq())
-                            .getLength()
-                    == fragment.ids().getLength()) {
+            // A rival that only moved a fragment may have moved its fault too.
+            boolean isMoved = author != hunk
+                    && !hunk.getEdit().isRepair()
+                    && author.hasReturned()
+                    && author.inserted.containsAll(fragment.ids());
+            if (!isMoved
+                    && window.selectSeen(fragment.ids(), action.edit(), action.seenSeq())
+                                    .getLength()
+                            == fragment.ids().getLength()) {
                 writtenHashes.add(fragment.hash());
             }
         }

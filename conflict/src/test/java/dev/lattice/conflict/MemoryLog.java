@@ -39,7 +39,7 @@ final class MemoryLog implements EditLog {
     }
 
     void appendEdit(LoggedEdit edit) {
-        head.apply(edit.delta());
+        head.applyAccepted(edit.delta());
         edits.add(edit);
         if (edits.size() % SNAPSHOT_INTERVAL == 0) {
             snapshots.add(head.createSnapshot());

@@ -41,8 +41,11 @@ final class SafetyOracle {
             long marksSeq,
             List<Integer> dismissedFamilies) {}
 
-    /** @param isOptional whether it needs no mark: it separates the words of users who may have seen each other, or is the earlier of two copies */
-    record Fault(String reason, int start, int end, boolean isOptional) {}
+    /**
+     * @param isOptional whether it needs no mark: it separates the words of users who may have seen each other, or a user has restored it
+     * @param family that of a duplicate, of which one copy must be marked, or -1
+     */
+    record Fault(String reason, int start, int end, boolean isOptional, int family) {}
 
     private record LoggedEvent(Event event, long seq, String client) {}
 
@@ -121,6 +124,27 @@ final class SafetyOracle {
         }
     }
 
+    /** A user who restores a version has chosen its text. */
+    void tolerateKeys(Set<Key> keys) {
+        optionalKeys.addAll(keys);
+    }
+
+    /** Returns the faults of {@code head} that need a mark, and that none of {@code conflicts} covers. */
+    List<Fault> listMisses(List<Tagged> head, List<OpenConflict> conflicts) {
+        String text = Tagged.joinValues(head);
+        List<Fault> misses = new ArrayList<>();
+        Set<Integer> markedFamilies = new HashSet<>();
+        for (Fault fault : listFaults(head)) {
+            if (conflicts.stream().anyMatch(conflict -> Schedule.coversFault(text, conflict, fault))) {
+                markedFamilies.add(fault.family);
+            } else if (!fault.isOptional) {
+                misses.add(fault);
+            }
+        }
+        misses.removeIf(fault -> fault.family >= 0 && markedFamilies.contains(fault.family));
+        return misses;
+    }
+
     List<Fault> listFaults(List<Tagged> head) {
         List<Fault> faults = new ArrayList<>();
         for (Fragment fragment : TaggedFragments.listFragments(head)) {
@@ -134,14 +158,13 @@ final class SafetyOracle {
                         fragment.key().isWord() ? "word" : "triple",
                         fragment.start(),
                         fragment.end(),
-                        optionalKeys.contains(fragment.key())));
+                        optionalKeys.contains(fragment.key()),
+                        -1));
             }
         }
         Map<Integer, Integer> counts = new HashMap<>();
         head.forEach(character -> counts.merge(character.tag().family, 1, Integer::sum));
-        Map<Integer, Tagged.Tag> lastTags = new HashMap<>();
-        head.forEach(character -> lastTags.merge(
-                character.tag().family, character.tag(), (first, second) -> first.seq >= second.seq ? first : second));
+
         for (int index = 0; index < head.size(); index++) {
             int family = head.get(index).tag().family;
             FamilyFault fault = duplicatedFamilies.contains(family) ? null : faultsByFamily.get(family);
@@ -154,7 +177,8 @@ final class SafetyOracle {
                         isDuplicate || fault == null ? "duplicate" : fault.reason,
                         index,
                         index + 1,
-                        isDuplicate && head.get(index).tag() != lastTags.get(family)));
+                        false,
+                        isDuplicate ? family : -1));
             }
         }
         return faults;

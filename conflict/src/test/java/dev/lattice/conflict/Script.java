@@ -38,6 +38,15 @@ final class Script {
         return this;
     }
 
+    /** Saves the conflict between 300 and 500. */
+    Script mergeAmounts() {
+        return replace(a, "250", "300").replace(b, "250", "500").save();
+    }
+
+    String getMergedAmount() {
+        return b.getText().contains("300500") ? "300500" : "500300";
+    }
+
     Script replace(SimulatedEditor editor, String pattern, String text) {
         int[] range = findRange(editor, pattern);
         editor.replaceRange(range[0], range[1], text);
@@ -105,6 +114,14 @@ final class Script {
                     .forEach(queue -> queue.removeFirst().run());
             Schedule.advanceTime(
                     owner, savingOrder.stream().filter(editor -> editor != h).toList(), 200);
+        }
+        return this;
+    }
+
+    Script typeAlone(SimulatedEditor editor, String pattern, String keys) {
+        for (Runnable key : queueKeys(editor, pattern, keys)) {
+            key.run();
+            Schedule.advanceTime(owner, List.of(editor), 200);
         }
         return this;
     }

@@ -12,6 +12,7 @@ import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -255,6 +256,9 @@ final class SimulatedEditor {
         intent.seenSeq = client.seq;
         intent.sources = sources;
         intent.oldKeys = UserActions.listKeys(version);
+        Set<Key> restoredKeys = new HashSet<>(intent.oldKeys);
+        restoredKeys.removeAll(UserActions.listKeys(screen));
+        owner.oracle.tolerateKeys(restoredKeys);
         submitEdit(delta.build(), intent);
     }
 

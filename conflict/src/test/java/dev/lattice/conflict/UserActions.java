@@ -80,10 +80,14 @@ record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged
 
     private List<Tagged> removeUnseenKeys(List<Tagged> text) {
         return text.stream()
-                .filter(character -> !character.tag().isTyped
-                        || character.tag().client.equals(client)
-                        || character.tag().seq <= seenSeq)
+                .filter(character -> character.value() == '\n' || !isUnseenKey(character.tag()))
                 .toList();
+    }
+
+    private boolean isUnseenKey(Tagged.Tag tag) {
+        return tag.source != null
+                ? isUnseenKey(tag.source)
+                : tag.isTyped && !tag.client.equals(client) && tag.seq > seenSeq;
     }
 
     private boolean isSeen(Tagged character) {
