@@ -24,6 +24,8 @@ final class CollisionRules {
     /** The keys after a colliding hunk that belong to its wording. */
     private static final int MAX_FOLLOWING_KEY_COUNT = 256;
 
+    private static final int MAX_CHECKED_CLIENT_COUNT = 3;
+
     private final Window window;
     private final Disputes disputes;
 
@@ -61,6 +63,14 @@ final class CollisionRules {
         if (losesOwnText) {
             disputes.addDispute(hunk.inserted, LOST_CHANGE, false, allParties);
         }
+        if (hunk.screenChange != null && !hunk.getEdit().isRepair() && isCrowded(hunk, allParties)) {
+            IdList textEnds = hunk.inserted
+                    .slice(0, 1)
+                    .concat(hunk.inserted.slice(hunk.inserted.getLength() - 1, Integer.MAX_VALUE));
+            disputeText(hunk, textEnds, hunk.ends.intersect(hunk.neighbors), Dispute.UNWRITTEN_TRIPLE, allParties);
+            disputes.addDispute(hunk.inserted.subtract(textEnds), NO_FAULT, false, allParties);
+            return 0;
+        }
         boolean isHead = hunk.getEdit().seq == window.getHeadSeq();
         boolean hasFault = hunk.screenChange != null
                 && new WrittenText(window, disputes, hunk, found).checkFragments(allParties, isHead && isScreenKnown);
@@ -71,6 +81,19 @@ final class CollisionRules {
             return 0;
         }
         return extendPassage(hunk, adjacentRivals, allParties, isHead);
+    }
+
+    /** Among so many clients hardly any text is one author's, and a check costs ten times as much, so it is marked without one. */
+    private boolean isCrowded(Hunk hunk, List<Party> parties) {
+        boolean[] isCrowded = {parties.size() > MAX_CHECKED_CLIENT_COUNT};
+        if (!isCrowded[0]) {
+            disputes.runs.visitRuns(
+                    hunk.ends,
+                    (startId, endId, dispute) -> isCrowded[0] |= dispute != null
+                            && dispute.parties().size() > MAX_CHECKED_CLIENT_COUNT
+                            && (parties.size() > 1 || dispute.seq() > hunk.action.seenSeq()));
+        }
+        return isCrowded[0];
     }
 
     /** Returns whether the inserted text of {@code hunk} replaces what {@code rival} has changed too. */
@@ -100,8 +123,9 @@ final class CollisionRules {
                 && !isEqualDeletion) {
             disputeSuccessors(removed, parties);
         }
-        boolean isOverridden = removed.getLength() > MAX_WHITESPACE_LENGTH
-                || !window.readText(removed, hunk.action.readableSeq()).isBlank();
+        boolean isOverridden = !(hunk.inserted.isEmpty() && rival.inserted.isEmpty())
+                && (removed.getLength() > MAX_WHITESPACE_LENGTH
+                        || !window.readText(removed, hunk.action.readableSeq()).isBlank());
         if (isOverridden) {
             disputes.addDispute(rival.inserted, LOST_CHANGE, false, parties);
         }
@@ -139,7 +163,7 @@ final class CollisionRules {
         return dispute != null
                 && origin != null
                 && origin.client == hunk.getEdit().client
-                && dispute.firstSeq() > hunk.action.seenSeq();
+                && Math.min(dispute.firstSeq(), hunk.getEdit().foreignSeq) > hunk.action.seenSeq();
     }
 
     private boolean adjoinsDispute(Hunk hunk) {
@@ -180,7 +204,7 @@ final class CollisionRules {
         for (Collision collision : collisions) {
             Hunk rival = collision.rival();
             IdList text = collision.shared().subtract(rival.inserted).isEmpty() && rival.hasReturned()
-                    ? collision.shared().subtract(hunk.separators)
+                    ? collision.shared().intersect(hunk.wordParts)
                     : rival.inserted;
 
             List<Party> parties = List.of(allParties.get(0), rival.toParty());

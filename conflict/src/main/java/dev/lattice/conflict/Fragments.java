@@ -8,7 +8,7 @@ import java.util.function.UnaryOperator;
 /** Reads the words and the triples of adjacent characters around an index. Two are equal if their IDs are, and all newlines are alike. */
 final class Fragments {
     private static final int CONTEXT_LENGTH = WordBoundaries.CONTEXT_LENGTH;
-    private static final int SHORT_RADIUS = 24;
+    static final int SHORT_RADIUS = 24;
     private static final int LONG_RADIUS = ConflictDetector.MAX_WORD_LENGTH + 2 * CONTEXT_LENGTH;
 
     /** A filter can remove a sentence that another user is typing. */
@@ -56,7 +56,7 @@ final class Fragments {
         int reach = isWide ? 2 * CONTEXT_LENGTH : CONTEXT_LENGTH;
         IdList left = IdList.EMPTY;
         IdList right = IdList.EMPTY;
-        for (int radius = 2 * SHORT_RADIUS; radius <= FILTERED_RADIUS; radius *= 3) {
+        for (int radius = 3 * SHORT_RADIUS / 2; radius <= FILTERED_RADIUS; radius *= 3) {
             left = filter.apply(rope.slice(index - radius, index));
             right = filter.apply(rope.slice(index, index + radius));
             if ((left.getLength() >= SHORT_RADIUS || index <= radius)

@@ -21,7 +21,7 @@ record Party(Client client, long editSeq, long seenSeq, long readableSeq, int sc
         List<Party> merged = parties;
         for (Party addition : parties == additions ? List.<Party>of() : additions) {
             int index = 0;
-            while (index < merged.size() && !merged.get(index).client.equals(addition.client)) {
+            while (index < merged.size() && !merged.get(index).hasClient(addition.client)) {
                 index++;
             }
             boolean isNew = index == merged.size();
@@ -35,6 +35,11 @@ record Party(Client client, long editSeq, long seenSeq, long readableSeq, int sc
             }
         }
         return merged;
+    }
+
+    /** A string caches its hash, so most comparisons read no text. */
+    private boolean hasClient(Client other) {
+        return client.clientId().hashCode() == other.clientId().hashCode() && client.equals(other);
     }
 
     private boolean supersedes(Party other) {

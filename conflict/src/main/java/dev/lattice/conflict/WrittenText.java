@@ -28,7 +28,10 @@ final class WrittenText {
     private final Hunk hunk;
     private final Collisions found;
     private final Set<Long> writtenHashes = new HashSet<>();
-    private boolean hasReadRivals;
+
+    /** How many of the hunk and its latest rivals have added all that they wrote. */
+    private int readHunkCount;
+
     private @Nullable Boolean sharesIndexWithTypist;
 
     WrittenText(Window window, Disputes disputes, Hunk hunk, Collisions found) {
@@ -45,12 +48,13 @@ final class WrittenText {
      */
     boolean checkFragments(List<Party> parties, boolean endsFaults) {
         Edit edit = hunk.getEdit();
+        List<Fragment> created = listCreatedInLog(null);
         if (!edit.isRepair() && !hunk.hasLostNeighbor) {
-            addWritten(hunk, listCreatedOnScreen(hunk, null));
+            addWritten(hunk, isLoggedAsOnScreen() ? created : listCreatedOnScreen(hunk, null));
         }
         IdList misread = listMisread();
         boolean hasFault = false;
-        for (Fragment fragment : listCreatedInLog(null)) {
+        for (Fragment fragment : created) {
             boolean isWord = fragment.fault() == Dispute.UNWRITTEN_WORD;
             boolean isMisread = !(hunk.hasReturned() ? fragment.ids() : fragment.marked())
                     .intersect(misread)
@@ -70,6 +74,28 @@ final class WrittenText {
         return hasFault;
     }
 
+    /** Returns whether the edit is one change, around which the log has the characters that its screen had. */
+    private boolean isLoggedAsOnScreen() {
+        Edit edit = hunk.getEdit();
+        Change change = hunk.screenChange;
+        if (change == null
+                || edit.screen == null
+                || edit.action != hunk.action
+                || edit.hunks.size() != 1
+                || edit.changes.size() != 1
+                || hunk.action.readableSeq() != 0) {
+            return false;
+        }
+        Change logged = edit.changes.get(0);
+        int reach = Fragments.SHORT_RADIUS;
+        return logged.baseLength() == change.baseLength()
+                && hunk.wordParts.getLength() <= reach / 2
+                && edit.screen
+                        .slice(change.resultIndex() - reach, change.getResultEndIndex() + reach)
+                        .equals(window.getVersion(edit.seq)
+                                .slice(logged.resultIndex() - reach, logged.getResultEndIndex() + reach));
+    }
+
     /** Returns the characters that the author may have taken for something else, because a deletion had only just appeared. */
     private IdList listMisread() {
         IdList misread = IdList.EMPTY;
@@ -83,20 +109,17 @@ final class WrittenText {
     }
 
     private boolean isWritten(Fragment fragment) {
-        if (writtenHashes.contains(fragment.hash())) {
-            return true;
-        }
-        if (!hasReadRivals) {
-            hasReadRivals = true;
+        if (!writtenHashes.contains(fragment.hash()) && readHunkCount == 0) {
+            readHunkCount++;
             addTyped(hunk);
-            List<Collision> collisions = found.collisions();
-            for (Collision collision :
-                    collisions.subList(Math.max(0, collisions.size() - MAX_RIVAL_COUNT), collisions.size())) {
-                Hunk rival = collision.rival();
-                if (rival.screenChange != null && !rival.hasLostNeighbor && !Touches.isHiddenFrom(rival, hunk.action)) {
-                    addWritten(rival, listCreatedOnScreen(rival, null));
-                    addTyped(rival);
-                }
+        }
+        List<Collision> collisions = found.collisions();
+        while (!writtenHashes.contains(fragment.hash())
+                && readHunkCount <= Math.min(MAX_RIVAL_COUNT, collisions.size())) {
+            Hunk rival = collisions.get(collisions.size() - readHunkCount++).rival();
+            if (rival.screenChange != null && !rival.hasLostNeighbor && !Touches.isHiddenFrom(rival, hunk.action)) {
+                addWritten(rival, listCreatedOnScreen(rival, null));
+                addTyped(rival);
             }
         }
         return writtenHashes.contains(fragment.hash())
@@ -117,7 +140,7 @@ final class WrittenText {
 
     /** Adds what {@code author} writes without the keys of other users that have only just appeared. */
     private void addTyped(Hunk author) {
-        if (isTypingOrReturning(author) && !author.hasLostNeighbor) {
+        if (isTypingOrReturning(author) && !author.hasLostNeighbor && hasUnseenKeys(author)) {
             addWritten(author, listCreatedOnScreen(author, ids -> removeUnseenKeys(ids, author.action)));
         }
     }
@@ -164,13 +187,31 @@ final class WrittenText {
                     && origin.client != action.edit().client
                     && (origin.seq <= action.screenSeq()
                             || action.edit().timeMillis - origin.timeMillis <= MAX_DISPLAY_DELAY_MILLIS);
-            IdList keys = IdList.fromRun(ids.getRunStart(run), (int) (ids.getRunEnd(run) - ids.getRunStart(run)));
-            boolean isRemoved =
-                    isUnseenKey && window.readText(keys, action.readableSeq()).indexOf('\n') < 0;
+            boolean isRemoved = origin != null
+                    && isUnseenKey
+                    && (origin.insertedText.indexOf('\n') < 0
+                            || !hasNewline(ids.getRunStart(run), ids.getRunEnd(run), action));
             kept.addRun(ids.getRunStart(run), isRemoved ? ids.getRunStart(run) : ids.getRunEnd(run));
         }
         window.work.addUnits(ids.getRunCount() / 4);
         return kept.build();
+    }
+
+    private boolean hasUnseenKeys(Hunk author) {
+        IdRope screen = author.getEdit().screen;
+        if (screen == null) {
+            return false;
+        }
+        IdList ids = screen.slice(
+                author.screenIndex - Fragments.SHORT_RADIUS,
+                author.screenIndex + author.inserted.getLength() + Fragments.SHORT_RADIUS);
+        return removeUnseenKeys(ids, author.action).getLength() < ids.getLength();
+    }
+
+    private boolean hasNewline(long startId, long endId, Action action) {
+        return window.readText(IdList.fromRun(startId, (int) (endId - startId)), action.readableSeq())
+                        .indexOf('\n')
+                >= 0;
     }
 
     private void addWritten(Hunk author, List<Fragment> fragments) {

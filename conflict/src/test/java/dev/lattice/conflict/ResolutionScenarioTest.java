@@ -64,7 +64,7 @@ class ResolutionScenarioTest {
                                 "both choose one wording",
                                 CONTRACT,
                                 s -> s.mergeAmounts().choose(s.a, "300").choose(s.b, "300"))
-                        .expect("One|Buyer shall not pay [300] USD|Two|End ()"),
+                        .expect("One|Buyer shall not pay 300 USD|Two|End"),
                 new Scenario(
                                 "they choose different wordings",
                                 CONTRACT,

@@ -16,9 +16,7 @@ class ReturningTextScenarioTest {
                                 "one deletes in moved text",
                                 CONTRACT,
                                 s -> s.move(s.a, CLAUSE, "{}End").replace(s.b, "not ", ""))
-                        .expect(
-                                "One|Two|Buyer shall [not pay] 250 USD|End ()",
-                                "One|Two|Buyer shall [not ]pay 250 USD|End (a='not ' b='')"),
+                        .expect("One|Two|Buyer shall [not ]pay 250 USD|End (a='not ' b='')"),
                 new Scenario(
                                 "one replaces in moved text",
                                 CONTRACT,
@@ -106,9 +104,7 @@ class ReturningTextScenarioTest {
                                 "one deletes and restores a clause in which the other deletes",
                                 CONTRACT,
                                 s -> s.replace(s.a, CLAUSE, "").undo(s.a).replace(s.b, "not ", ""))
-                        .expect(
-                                "One|Buyer shall [not pay] 250 USD|Two|End ()",
-                                "One|Buyer shall [not ]pay 250 USD|Two|End (a='not ' b='')"),
+                        .expect("One|Buyer shall [not ]pay 250 USD|Two|End (a='not ' b='')"),
                 new Scenario(
                                 "one strikes moved text",
                                 CONTRACT,

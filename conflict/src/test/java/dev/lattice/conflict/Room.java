@@ -38,7 +38,7 @@ final class Room {
         } else if (kind <= 2 && hasGrown) {
             String text = editor.getText();
             int start = text.lastIndexOf(' ', random.nextInt(text.length())) + 1;
-            int end = text.indexOf(' ', start) + 1;
+            int end = Math.max(start, text.indexOf(' ', start) + 1);
             editor.moveCaret(end);
             editor.pressKey("", end - start);
         } else {

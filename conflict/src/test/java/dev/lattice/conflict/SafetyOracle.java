@@ -188,7 +188,9 @@ final class SafetyOracle {
     private static boolean separatesTypists(List<Tagged> head, Fragment triple, boolean isOnline) {
         int start = triple.start();
         int end = triple.end();
-        if (start > 0 && head.subList(start, end).stream().noneMatch(Tagged::isSpace)) {
+        if (start > 0
+                && head.subList(start, end).stream()
+                        .noneMatch(character -> character.isSpace() || Character.isIdeographic(character.value()))) {
             return false;
         }
         long typistCount = head.subList(Math.max(0, start - 1), Math.min(head.size(), end + 1)).stream()
