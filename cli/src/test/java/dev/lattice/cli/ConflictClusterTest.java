@@ -95,8 +95,9 @@ class ConflictClusterTest {
                                     ? headers.firstValue("Lattice-Resume-Token").orElseThrow()
                                     : ""));
 
+            // The first wording is the version that this edit was applied to, and the second has a deleted digit.
             assertThat(listWordings(documentId, "bob"))
-                    .isEqualTo(sendsToken ? List.of("360,000", "270,000") : List.of());
+                    .isEqualTo(sendsToken ? List.of("360,000", "270,000") : List.of("360,000"));
             assertThat(cluster.sendRequest("GET", documentId + "/conflicts", "")
                             .body()
                             .findValuesAsText("insert"))

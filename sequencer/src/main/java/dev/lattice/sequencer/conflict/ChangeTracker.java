@@ -19,6 +19,12 @@ final class ChangeTracker {
     /** The current start of each conflict, or {@link #TOUCHED} once an entry may have changed its text or adjoined it. */
     private int[] starts = {};
 
+    private boolean hasEndedConflict;
+
+    boolean hasEndedConflict() {
+        return hasEndedConflict;
+    }
+
     void addEntry(Delta delta) {
         int firstIndex = delta.getStartIndex();
         int endIndex = delta.getBaseLength();
@@ -46,6 +52,7 @@ final class ChangeTracker {
             }
         }
         changedIds.addAll(indexesById.keySet());
+        hasEndedConflict |= !indexesById.isEmpty();
         conflicts = newConflicts;
         starts = newConflicts.stream().mapToInt(OpenConflict::start).toArray();
         return changedIds;

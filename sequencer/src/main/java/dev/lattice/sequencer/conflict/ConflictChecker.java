@@ -183,7 +183,9 @@ public final class ConflictChecker {
                 records,
                 repair,
                 isStored,
-                !storage.hasCheckpoint() && detector.hasDisputes(),
+                !storage.hasCheckpoint()
+                        && detector.hasDisputes()
+                        && (conflicts.isEmpty() || tracker.hasEndedConflict()),
                 detector.estimateHeapBytes());
     }
 
