@@ -4,4 +4,6 @@
 
 **Cause.** `AccessToken.isRenewal` compares `exp` even after the gateway has refused the current token.
 
-**Open.** No fix was tried, and it has no test.
+**Fix.** Once the gateway has refused the current token as invalid, any other verified token of that user and role replaces it.
+
+**Test.** `access-token.test.ts`.

@@ -1,5 +1,5 @@
 import { LatticeClient, LatticeError } from "@lattice-docs/client";
-import { type EditorLink, formatHash } from "./editor-link.js";
+import { type EditorLink, storeToken } from "./editor-link.js";
 
 const VERIFY_TIMEOUT_MILLIS = 10_000;
 
@@ -25,6 +25,8 @@ function decodeClaims(token: string): TokenClaims {
 /** The page's token, which a later one for the same user and role can replace without a reload. */
 export class AccessToken {
   readonly link: EditorLink;
+  /** The gateway's refusal of the current token. A `connectionError` may concern an earlier one. */
+  refusal: LatticeError | null = null;
   readonly #gatewayUrls: readonly string[];
   #value: string;
 
@@ -42,10 +44,13 @@ export class AccessToken {
     return decodeClaims(this.#value);
   }
 
-  /** Returns whether `token` claims to be for the same user and role, and to expire later. */
+  /** Returns whether `token` claims to be for the same user and role, and to expire later or to replace a refused one. */
   isRenewal(token: string): boolean {
     const [current, next] = [this.claims, decodeClaims(token)];
-    return next.sub === current.sub && next.role === current.role && Number(next.exp) > Number(current.exp);
+    // After a key rotation, the refused token may have the later expiry.
+    const isNewer =
+      Number(next.exp) > Number(current.exp) || (this.refusal?.code === "invalid_token" && token !== this.#value);
+    return next.sub === current.sub && next.role === current.role && isNewer;
   }
 
   /** Rejects unless the gateway lets `token` read the document. */
@@ -70,6 +75,7 @@ export class AccessToken {
       );
     }
     this.#value = token;
-    history.replaceState(null, "", formatHash("token", token));
+    this.refusal = null;
+    storeToken(token);
   }
 }

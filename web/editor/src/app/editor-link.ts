@@ -1,5 +1,7 @@
 import { LatticeError } from "@lattice-docs/client";
 
+const TOKEN_STORAGE_KEY = "lattice-token";
+
 /** The parameters of the page. They are in the URL's fragment, which browsers never send to a server. */
 export interface EditorLink {
   readonly documentId: string;
@@ -14,7 +16,11 @@ export function parseEditorLink(hash: string): EditorLink {
   const parameters = new URLSearchParams(hash.slice(1));
   const getRequired = (name: string) => {
     const value = parameters.get(name);
-    if (!value) throw new LatticeError("invalid_link", `The link has no "${name}" parameter`);
+    if (!value)
+      throw new LatticeError(
+        name === "token" ? "missing_token" : "invalid_link",
+        `The link has no "${name}" parameter`,
+      );
     return value;
   };
   const host = parameters.get("host");
@@ -29,26 +35,48 @@ export function parseEditorLink(hash: string): EditorLink {
   };
 }
 
-/** Returns the page's fragment with another value for one parameter. */
-export function formatHash(name: "document" | "token", value: string): string {
+/** Returns the page's fragment with another value for one parameter, or without it if `value` is null. */
+export function formatHash(name: "document" | "token", value: string | null): string {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  parameters.set(name, value);
+  if (value === null) parameters.delete(name);
+  else parameters.set(name, value);
   return `#${parameters.toString()}`;
 }
 
-/** Firefox prints the URL as it is after `beforeprint`. The style sheet replaces Chromium's footer. */
-export function hideTokenWhilePrinting(): void {
-  let token = "";
-  const readToken = () => new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
-  window.addEventListener("beforeprint", () => {
-    token = readToken() || token;
-    history.replaceState(null, "", formatHash("token", ""));
-  });
-  window.addEventListener("afterprint", () =>
-    history.replaceState(null, "", formatHash("token", readToken() || token)),
-  );
+/**
+ * Returns the page's fragment with the tab's token, and removes any token from the URL, which browsers print and put on
+ * the clipboard with each copy.
+ */
+export function takeLinkHash(): string {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token") || readStoredToken();
+  if (token !== null) storeToken(token);
+  return formatHash("token", token);
+}
+
+/**
+ * Keeps `token` for a reload and for a duplicate of this tab. The history entry has it for Back and Forward, and the
+ * session storage for a new entry, as when the address is entered again.
+ */
+export function storeToken(token: string): void {
+  history.replaceState({ token }, "", formatHash("token", null));
+  accessSessionStorage((storage) => storage.setItem(TOKEN_STORAGE_KEY, token));
+}
+
+function readStoredToken(): string | null {
+  const state = history.state as { token?: string } | null;
+  return state?.token ?? accessSessionStorage((storage) => storage.getItem(TOKEN_STORAGE_KEY));
+}
+
+/** Returns null if the user has blocked the site's storage. */
+function accessSessionStorage<Result>(access: (storage: Storage) => Result): Result | null {
+  try {
+    return access(sessionStorage);
+  } catch {
+    return null;
+  }
 }
 
 export function navigateToDocument(documentId: string): void {
-  location.hash = formatHash("document", documentId);
+  history.pushState(history.state, "", formatHash("document", documentId));
+  location.reload();
 }

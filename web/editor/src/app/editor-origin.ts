@@ -1,6 +1,7 @@
 // A browser stores unsaved edits per origin, and each gateway's address is an origin. The page therefore moves to the
 // first of the cluster's gateway URLs, where every tab finds the edits of the others.
 import { IndexedDbStore, LatticeError } from "@lattice-docs/client";
+import { type EditorLink, formatHash } from "./editor-link.js";
 
 /** After this, the page opens where it is. */
 const CHECK_TIMEOUT_MILLIS = 2000;
@@ -24,9 +25,9 @@ export async function selectGateways(
 }
 
 /** Starts a navigation to `homeOrigin` and returns true, unless the page must stay here. */
-export async function tryMovingToOrigin(homeOrigin: string, documentId: string): Promise<boolean> {
+export async function tryMovingToOrigin(homeOrigin: string, { documentId, token }: EditorLink): Promise<boolean> {
   if (homeOrigin === location.origin) return false;
-  const homeUrl = homeOrigin + location.pathname + location.hash;
+  const homeUrl = homeOrigin + location.pathname + formatHash("token", token);
   const [originsAtHome, hasEditsHere] = await Promise.all([fetchGatewayOrigins(homeUrl), hasStoredEdits(documentId)]);
   // The first condition shows that the gateway is up, and that it will not send the page elsewhere.
   if (originsAtHome?.[0] !== homeOrigin || hasEditsHere !== false) return false;

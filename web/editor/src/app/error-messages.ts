@@ -7,6 +7,10 @@ const MISMATCH_MESSAGE = "This window no longer matches the stored document. Rel
 /** What happened and what to do, for the codes whose own messages are written for programmers. */
 const MESSAGES_BY_CODE = new Map([
   ["invalid_link", "The link is incomplete or damaged. Copy the whole link again, or ask for a new one."],
+  [
+    "missing_token",
+    "The link is incomplete. Open the whole link that you were sent: an address that was copied from the editor or bookmarked gives no access.",
+  ],
   ["invalid_token", `The link is damaged, or is not for this server. Copy the whole link again, or ask for a new one.`],
   ["token_expired", `Your link has expired. ${NEW_LINK_ADVICE}`],
   ["token_revoked", "Your access has been withdrawn. Ask the document's owner to restore it."],
@@ -43,6 +47,7 @@ const DATA_LOSS_MESSAGES_BY_CODE = new Map([
 /** After these, the same link fails in the same way however often the page is loaded. */
 const PERMANENT_CODES = [
   "invalid_link",
+  "missing_token",
   "invalid_token",
   "token_expired",
   "token_revoked",

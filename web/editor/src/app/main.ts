@@ -1,7 +1,7 @@
 import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
-import { formatHash, hideTokenWhilePrinting, parseEditorLink } from "./editor-link.js";
+import { parseEditorLink, storeToken, takeLinkHash } from "./editor-link.js";
 import { hasStoredEdits, registerServiceWorker, selectGateways, tryMovingToOrigin } from "./editor-origin.js";
 import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
@@ -10,6 +10,9 @@ import { NoticeList } from "./notices.js";
 import { isFinalFailure, showStoredText } from "./stored-text.js";
 import { TokenRenewal } from "./token-renewal.js";
 import { connectHostPage } from "./token-sources.js";
+
+/** Between two attempts to open a document. Within an attempt, the SDK reconnects by itself. */
+const OPEN_RETRY_DELAY_MILLIS = 1000;
 
 let tokenRenewal: TokenRenewal | undefined;
 
@@ -39,17 +42,37 @@ function openDocument(client: LatticeClient, token: AccessToken): Promise<Lattic
   return Promise.race([opening, verification.then(() => opening)]);
 }
 
+/** Repeats the open while the server cannot be reached, and meanwhile says whether this browser has unsaved edits. */
+async function openWhenReachable(client: LatticeClient, token: AccessToken): Promise<LatticeDocument> {
+  const { documentId } = token.link;
+  const storedEditsNote = createElement("p");
+  showMessage(`Opening ${documentId}…`, storedEditsNote);
+  void hasStoredEdits(documentId).then((hasEdits) => {
+    if (hasEdits)
+      storedEditsNote.append("Your unsaved changes are kept in this browser, and are saved once the document opens.");
+  });
+  for (;;) {
+    try {
+      return await openDocument(client, token);
+    } catch (error) {
+      if (!hasCode(error, "unavailable")) throw error;
+      showOpenFailure(error, createElement("p", {}, "This page keeps trying."), storedEditsNote);
+      await new Promise((resolve) => setTimeout(resolve, OPEN_RETRY_DELAY_MILLIS));
+    }
+  }
+}
+
 async function openLinkedDocument(): Promise<void> {
-  const link = parseEditorLink(location.hash);
+  const link = parseEditorLink(takeLinkHash());
   document.title = `${link.documentId} – Lattice`;
   showMessage(`Opening ${link.documentId}…`);
   const { homeOrigin, urls } = await selectGateways(link.gatewayUrls);
-  if (await tryMovingToOrigin(homeOrigin, link.documentId)) return;
+  if (await tryMovingToOrigin(homeOrigin, link)) return;
   registerServiceWorker();
   const token = new AccessToken(link, urls);
   const client = new LatticeClient({ urls, token: () => Promise.resolve(token.value) });
   try {
-    const context = mountEditorPage(client, await openDocument(client, token));
+    const context = mountEditorPage(client, await openWhenReachable(client, token));
     tokenRenewal = new TokenRenewal(context, token);
     if (context.liveDocument.role === "viewer") showStoredText(token, context.notices).catch(console.error);
   } catch (error) {
@@ -64,7 +87,11 @@ async function openLinkedDocument(): Promise<void> {
     }
     showOpenFailure(error, ...details);
     if (isFinalFailure(error)) showStoredText(token, notices).catch(console.error);
-    const followToken = (value: string) => token.isRenewal(value) && (location.hash = formatHash("token", value));
+    const followToken = (value: string) => {
+      if (!token.isRenewal(value)) return;
+      storeToken(value);
+      location.reload();
+    };
     if (hasCode(error, "token_expired")) {
       client.close();
       connectHostPage(link, followToken)?.();
@@ -73,7 +100,6 @@ async function openLinkedDocument(): Promise<void> {
 }
 
 window.addEventListener("hashchange", () => {
-  if (!tokenRenewal?.tryFollowingLink(location.hash)) location.reload();
+  if (!tokenRenewal?.tryFollowingLink(takeLinkHash())) location.reload();
 });
-hideTokenWhilePrinting();
 openLinkedDocument().catch(showOpenFailure);

@@ -31,8 +31,6 @@ export class TokenRenewal {
   #requestedAtMillis = -Infinity;
   /** The last `connectionError` that made the page verify its token. */
   #verifiedError: LatticeError | null = null;
-  /** The gateway's refusal of the current token. A `connectionError` may concern an earlier one. */
-  #refusal: LatticeError | null = null;
   /** The token of a new link that could not be verified for lack of a connection. */
   #unverifiedToken: string | null = null;
 
@@ -74,18 +72,18 @@ export class TokenRenewal {
   }
 
   #isRefused(): boolean {
-    return this.#refusal !== null;
+    return this.#token.refusal !== null;
   }
 
   #verifyRefusal(): void {
     const { connectionError } = this.#context.liveDocument;
     if (!connectionError || !REFUSAL_CODES.includes(connectionError.code)) return;
-    if (connectionError === this.#verifiedError || connectionError.code === this.#refusal?.code) return;
+    if (connectionError === this.#verifiedError || connectionError.code === this.#token.refusal?.code) return;
     this.#verifiedError = connectionError;
     const { value } = this.#token;
     this.#token.verifyToken(value).catch((cause: unknown) => {
       const error = cause as LatticeError;
-      if (REFUSAL_CODES.includes(error.code) && value === this.#token.value) this.#refusal = error;
+      if (REFUSAL_CODES.includes(error.code) && value === this.#token.value) this.#token.refusal = error;
     });
   }
 
@@ -98,7 +96,7 @@ export class TokenRenewal {
     const { liveDocument, notices } = this.#context;
     await this.#token.renewToken(value, signal);
     notices.hide("link");
-    this.#refusal = this.#unverifiedToken = null;
+    this.#unverifiedToken = null;
     liveDocument.reconnect();
     this.#state = "valid";
     notices.hide("token");
@@ -112,10 +110,10 @@ export class TokenRenewal {
       return;
     }
     if (this.#unverifiedToken !== null) this.#followToken(this.#unverifiedToken);
-    if (liveDocument.connectionError === null) this.#refusal = null;
+    if (liveDocument.connectionError === null) this.#token.refusal = null;
     this.#verifyRefusal();
     // Retries with an expired token cannot succeed. Another gateway may know the key of an invalid one.
-    if (this.#refusal?.code === "token_expired") liveDocument.disconnect();
+    if (this.#token.refusal?.code === "token_expired") liveDocument.disconnect();
     if (this.#needsRenewal() && performance.now() - this.#requestedAtMillis >= REQUEST_INTERVAL_MILLIS) {
       this.#requestedAtMillis = performance.now();
       this.#askHostPage?.();

@@ -1,7 +1,6 @@
 // Copies and other output of a document, with real keys and the browser's clipboard.
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
-import { getBrowserName } from "../support/browser.js";
 import { takeDownload } from "../support/downloads.js";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
@@ -113,6 +112,13 @@ test("copied plain text has bullets and the notation of the text export", async 
   await expectCopiedText(editor, "[struck: not] 10⁶\n•\tP_(max)");
 });
 
+test("copied HTML has the styles and escaped tabs that LibreOffice reads", async ({ scenario }) => {
+  const { editor } = await scenario.start(createLines(["Name:\tAcme", { indent: 2, align: "center" }]));
+  await editor.press("Mod+a");
+
+  expect((await editor.copy())["text/html"]).toMatch(/style="margin-left: 72pt; text-align: center;".*Name:&#9;Acme/);
+});
+
 test("an export says that it waits for unsaved edits, and then includes them", async ({
   scenario,
   downloadDirectory,
@@ -140,28 +146,22 @@ test("a restore that changes nothing announces no reverted changes", async ({ sc
   expect(await editor.page.getByRole("alert").textContent()).toContain("Nothing changed");
 });
 
-test("a printed page does not depend on the token in its URL", async ({ scenario, skip }) => {
-  skip(getBrowserName() === "firefox", "WebDriver BiDi prints without the browser's headers and footers");
-  const { page } = (await scenario.start(CONTRACT)).editor;
-  // The default header has the time. A PDF embeds the glyphs that it uses, so other text changes its length.
-  const measurePdf = async () =>
-    (await page.pdf({ displayHeaderFooter: true, headerTemplate: "<p></p>", margin: { bottom: "2cm" } })).length;
-  const lengthWithToken = await measurePdf();
+test("the URL loses its token, and a reload and a new visit in that tab still open the document", async ({
+  scenario,
+}) => {
+  const { editor } = await scenario.start("Pay\n");
+  const url = await editor.page.evaluate(() => location.href);
+  expect(url).toBe(scenario.formatUrl().replace(/&token=[^&]+/, ""));
 
-  await page.evaluate(() => history.replaceState(null, "", location.hash.replace(/&token=.*/, "")));
+  // Only the history entry has the token if the browser blocks storage.
+  await editor.page.evaluate(() => sessionStorage.clear());
+  await editor.page.reload();
+  await editor.waitForText("Pay\n");
+  await editor.page.goto("about:blank");
+  await editor.page.goto(url);
+  await editor.waitForText("Pay\n");
 
-  expect(await measurePdf()).toBe(lengthWithToken);
-});
-
-test("the URL that Firefox prints has no token, which returns after printing", async ({ scenario }) => {
-  const { page } = (await scenario.start(CONTRACT)).editor;
-  const url = await page.evaluate(() => {
-    window.addEventListener("beforeprint", () => (document.body.dataset.printedUrl = location.href));
-    return location.href;
-  });
-
-  await page.pdf();
-
-  expect(await page.locator("body").getAttribute("data-printed-url")).toBe(url.replace(/token=[^&]+/, "token="));
-  await expect.poll(() => page.evaluate(() => location.href), POLL_OPTIONS).toBe(url);
+  const newTab = await editor.page.context().newPage();
+  await newTab.goto(url);
+  await newTab.getByText("Open the whole link that you were sent").waitFor();
 });

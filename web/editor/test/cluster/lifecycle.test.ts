@@ -48,6 +48,29 @@ test("a reload with one edit sent and two queued applies each once, in order", a
   await scenario.expectConvergence(editor, "R123\n");
 });
 
+test("a reload without a connection says that the text is kept, and opens when the connection returns", async ({
+  scenario,
+}) => {
+  const network = new FaultyNetwork();
+  const { editor } = await scenario.start("\n", { network });
+  const { page } = editor;
+  network.dropMessages("toServer", "toPage");
+  await editor.type("a");
+  await editor.waitForStatus("Offline, changes not yet saved");
+  await page.route(/\/v1\//, (route) => route.abort());
+  await page.clock.install();
+
+  await Promise.all([page.waitForEvent("dialog").then((warning) => warning.accept()), page.reload()]);
+
+  await page.getByText("Your unsaved changes are kept in this browser").waitFor();
+  const hasTimedOut = () =>
+    page.clock.fastForward("01:00").then(() => page.getByText("This page keeps trying.").isVisible());
+  await expect.poll(hasTimedOut, POLL_OPTIONS).toBe(true);
+  await page.unroute(/\/v1\//);
+  network.restore();
+  await scenario.expectConvergence(editor, "a\n");
+});
+
 test("rejected edits are removed, and their text is displayed until dismissed", async ({ scenario }) => {
   const network = new FaultyNetwork();
   const { editor } = await scenario.start("\n", { network });

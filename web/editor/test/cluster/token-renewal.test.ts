@@ -96,7 +96,10 @@ test("a new link in another tab saves the expired tab's edits", async ({ scenari
 
 test("an expired link says that edits are waiting, and a new link saves and announces them", async ({ scenario }) => {
   const expired = await typeAcrossExpiry(scenario);
-  const [profile, url] = [expired.page.context(), expired.page.url()];
+  const profile = expired.page.context();
+  const url = scenario.formatUrl({
+    token: await expired.page.evaluate(() => (history.state as { token: string }).token),
+  });
   await expired.page.close();
   const editor = new EditorWindow(await profile.newPage());
   await editor.load(url);
