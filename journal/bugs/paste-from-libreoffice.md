@@ -4,6 +4,6 @@ A model tester found it in release 0.3.0. `Schedule 1` became clause 1, a tab be
 
 **Cause.** LibreOffice's HTML has no labels, indents its source with the same tabs as the text has, and does not escape comments. Only `mso-hide` counted as hidden text.
 
-**Fix.** Each paragraph is matched with its line of the plain text, which supplies its label and white space. A comment extends to the last `-->` before the next comment. Footnotes are not in the plain text, so their tabs still collapse. A comment that contains `-->` and then `<!--` parses as two; the text between them is dropped if the plain text lacks it.
+**Fix.** The [comparison with the plain text](../paste-comparison.md) supplies each paragraph's label and white space. A comment extends to the last `-->` before the next comment. Footnotes are not in the plain text, so their tabs still collapse. A comment that contains `-->` and then `<!--` parses as two; the text between them is dropped if the plain text lacks it.
 
 **Test.** `web/editor/test/cluster/paste-sources.test.ts`.

@@ -18,7 +18,7 @@ import { NoticeList } from "./notices.js";
 import { createOutline } from "./outline.js";
 import { confineCopyToDocument } from "./page-copy.js";
 import { createParticipantList } from "./participant-list.js";
-import { reportPaste } from "./paste-notice.js";
+import { createPasteReporter } from "./paste-notice.js";
 import { createSaveStatus } from "./save-status.js";
 import { keepFocusInText } from "./text-focus.js";
 import { createToolbar } from "./toolbar.js";
@@ -31,7 +31,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
     label: `Text of ${liveDocument.id}`,
     plugins: [
       ...createKeymapPlugins(),
-      createClipboardPlugin({ onPaste: (messages) => reportPaste(notices, messages) }),
+      createClipboardPlugin({ onPaste: createPasteReporter(notices) }),
       createClauseNumberPlugin(),
       createLinkClickPlugin(),
       createRemoteCursorPlugin(liveDocument),

@@ -1,17 +1,25 @@
 import type { Delta } from "@lattice-docs/client";
-import { DOMSerializer, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
-import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
+import { type Attrs, DOMSerializer, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
+import { type EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { parseLines } from "../binding/conversion.js";
-import { DEFAULT_LINE_FORMAT, schema, SOFT_BREAK } from "../binding/schema.js";
-import { computeClauseNumbers } from "../editing/clause-numbers.js";
-import { createTypedLines, dropLines, replaceWithText } from "../editing/replace-lines.js";
+import { DEFAULT_LINE_FORMAT, getLineFormat, isListItem, schema, SOFT_BREAK } from "../binding/schema.js";
+import { clampToText, createTypedLines, dropLines, replaceWithText } from "../editing/replace-lines.js";
 import { dropWholeLines, pasteLines } from "../editing/whole-lines.js";
-import { closeWholeLines, cutWholeLines, NumberingSerializer, serializeText } from "./copy.js";
+import { closeWholeLines, copyOrCut, NumberingSerializer, serializeText } from "./copy.js";
 import { draggedRangeField, draggedRangeKey, getDraggedRange, recordDraggedRange } from "./dragged-range.js";
 import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
-import { describeRenumbering, DROPPED_FILES } from "./paste-conversions.js";
+import {
+  DROPPED_FILES,
+  JOINED_LINES,
+  LITERAL_LABELS,
+  type PasteConversion,
+  PDF_FORMATS,
+  UNKNOWN_FORMATS,
+} from "./paste-conversions.js";
+import { findLabels, joinWrappedLines } from "./plain-lines.js";
 import { isUnescapedText, normalizePlainText, restoreEdgeSpaces } from "./plain-text.js";
+import { describeRenumbering } from "./renumbering.js";
 import { insertTextAcrossLines, narrowAllSelection } from "./text-input.js";
 
 export interface ClipboardOptions {
@@ -35,10 +43,52 @@ function serializeHtml({ contents }: ConvertedHtml): string {
   return container.innerHTML;
 }
 
+/** What a paste or drop inserts. */
+interface PastedContent {
+  readonly hasWholeLines: boolean;
+  readonly lines: readonly Node[];
+  readonly conversions?: Iterable<PasteConversion>;
+  readonly notes?: Delta;
+  readonly clauseNumbers?: ReadonlyMap<number, string>;
+}
+
+/** The caret after a cut that joined two lines, and the format that the second one had. */
+interface CutJoin {
+  readonly $caret: ResolvedPos;
+  readonly suffixFormat: Attrs;
+}
+
 /** Plain text takes the formats that typing would. */
-function parseText(text: string, { pos }: ResolvedPos, _isPlain: boolean, { state }: EditorView): Slice {
-  const range = pos === state.selection.from ? state.selection : { from: pos, to: pos };
-  return new Slice(Fragment.from(createTypedLines(state, range, normalizePlainText(text))), 1, 1);
+function createPlainLines(state: EditorState, { pos }: ResolvedPos, text: string): Node[] {
+  return createTypedLines(state, pos === state.selection.from ? state.selection : { from: pos, to: pos }, text);
+}
+
+/** Converts the plain text of `data`, so that neither a wrapped line nor one with its own number gets a clause number. */
+function readPlainText(state: EditorState, $position: ResolvedPos, data: DataTransfer): PastedContent {
+  const [clipboardText, html] = [data.getData("text/plain"), data.getData("text/html")];
+  const isFromPdf = isUnescapedText(html, clipboardText);
+  const isInList = isListItem(
+    getLineFormat(state.doc.resolve(clampToText(state.doc, { from: $position.pos, to: $position.pos }).from).parent),
+  );
+  const originalText = normalizePlainText(clipboardText);
+  const text = isFromPdf || isInList ? joinWrappedLines(originalText) : originalText;
+  const conversions: PasteConversion[] = [];
+  // A single word has no part whose format could change its meaning, but a number may have had an exponent.
+  const mayLackFormats = html === "" && /\S\s+\S|\d\d/.test(text);
+  if (isFromPdf) conversions.push(PDF_FORMATS);
+  else if (mayLackFormats) conversions.push(UNKNOWN_FORMATS);
+  if (text !== originalText) conversions.push(JOINED_LINES);
+  const lines = createPlainLines(state, $position, text);
+  const hasLabels = isInList ? findLabels(text.replace(/\n$/, "").split("\n")) : [];
+  if (!hasLabels.includes(true)) return { lines, hasWholeLines: false, conversions };
+  const hasWholeLines = hasLabels[0]! || hasLabels.at(-1)!;
+  return {
+    lines: lines
+      .slice(0, hasWholeLines ? hasLabels.length : undefined)
+      .map(({ content }) => schema.nodes.line.create(null, content)),
+    hasWholeLines,
+    conversions: [...conversions, LITERAL_LABELS],
+  };
 }
 
 function getLines({ content }: Slice): readonly Node[] {
@@ -65,6 +115,7 @@ class PasteHandler {
   #source: ConvertedHtml | null = null;
   /** The data of the latest paste or drop, which is readable only during that event. */
   #eventData: DataTransfer | null = null;
+  #cutJoin: CutJoin | null = null;
 
   constructor(options: ClipboardOptions) {
     this.#options = options;
@@ -80,15 +131,25 @@ class PasteHandler {
     return serializeHtml(this.#source);
   }
 
+  recordCut({ selection: { $from, $to } }: EditorState, { selection }: EditorState): void {
+    const joinsLines = $from.depth > 0 && $to.depth > 0 && !$from.sameParent($to);
+    this.#cutJoin = joinsLines ? { $caret: selection.$from, suffixFormat: $to.parent.attrs } : null;
+  }
+
   handlePaste(view: EditorView, event: ClipboardEvent, slice: Slice): void {
     const { selection, tr } = view.state;
-    const pastedLines = this.#readLines(view, slice, event.clipboardData, selection.$from);
-    this.#insertLines(view, pastedLines, event.clipboardData, (lines, hasWholeLines) =>
-      pasteLines(tr, selection, lines, hasWholeLines)
-        .scrollIntoView()
-        .setMeta("paste", true)
-        .setMeta("uiEvent", "paste"),
-    );
+    const content = this.#readContent(view, slice, event.clipboardData, selection.$from);
+    const { lines, hasWholeLines } = content;
+    const join = this.#cutJoin;
+    // Nodes are immutable, so the same node is the same line, unchanged since the cut.
+    const isAtJoin =
+      join?.$caret.parent === selection.$to.parent && join.$caret.parentOffset === selection.$to.parentOffset;
+    this.#insertContent(view, content, event.clipboardData, () => {
+      pasteLines(tr, selection, lines, hasWholeLines);
+      if (isAtJoin && selection.empty && lines.length > 1 && !hasWholeLines)
+        tr.setNodeMarkup(tr.selection.$to.before(), null, join.suffixFormat);
+      return tr.scrollIntoView().setMeta("paste", true).setMeta("uiEvent", "paste");
+    });
   }
 
   handleDrop(view: EditorView, event: DragEvent, slice: Slice, isMove: boolean): void {
@@ -99,63 +160,70 @@ class PasteHandler {
     const range = view.dragging ? getDraggedRange(view.state) : null;
     if (range && isMove && position >= range.from && position <= range.to) return;
     // `slice` is the selection as it was when the drag started, without the remote edits since then.
-    const droppedLines = range
-      ? getLines(doc.slice(range.from, range.to, true))
-      : this.#readLines(view, slice, event.dataTransfer, doc.resolve(position));
+    const content = range
+      ? {
+          ...this.#takeSource(),
+          lines: getLines(doc.slice(range.from, range.to, true)),
+          hasWholeLines: range.hasWholeLines,
+        }
+      : this.#readContent(view, slice, event.dataTransfer, doc.resolve(position));
     view.focus();
-    this.#insertLines(view, droppedLines, event.dataTransfer, (lines, hasWholeLines) => {
-      const removedRange = range && isMove ? range : undefined;
-      const dropContent = (range?.hasWholeLines ?? hasWholeLines) ? dropWholeLines : dropLines;
-      return dropContent(tr, position, lines, removedRange).setMeta("uiEvent", "drop");
+    this.#insertContent(view, content, event.dataTransfer, () => {
+      const dropContent = content.hasWholeLines ? dropWholeLines : dropLines;
+      return dropContent(tr, position, content.lines, range && isMove ? range : undefined).setMeta("uiEvent", "drop");
     });
   }
 
-  /** Returns the lines to insert at `$position` for `data`, which ProseMirror has parsed to `slice`. */
-  #readLines(view: EditorView, slice: Slice, data: DataTransfer | null, $position: ResolvedPos): readonly Node[] {
-    if (!this.#source?.isForeign || data === null) return getLines(slice);
-    const text = data.getData("text/plain");
-    if (isUnescapedText(data.getData("text/html"), text)) {
-      this.#source = null;
-      return getLines(parseText(text, $position, true, view));
-    }
-    const lines = getLines(slice);
-    const isDropped = this.#source.conversions.size > 0 && lines.every((line) => line.content.size === 0);
-    return this.#source.hasWholeLines || isDropped ? lines : restoreEdgeSpaces(lines, data.getData("text/html"), text);
-  }
-
-  #insertLines(
-    view: EditorView,
-    lines: readonly Node[],
-    data: DataTransfer | null,
-    createTransaction: (lines: readonly Node[], hasWholeLines: boolean) => Transaction,
-  ): void {
+  #takeSource(): ConvertedHtml | null {
     const source = this.#source;
     this.#source = null;
-    const hasWholeLines = source?.hasWholeLines ?? false;
+    return source;
+  }
+
+  /** Returns what to insert at `$position` for `data`, which ProseMirror has parsed to `slice`. */
+  #readContent(view: EditorView, slice: Slice, data: DataTransfer | null, $position: ResolvedPos): PastedContent {
+    const source = this.#takeSource();
+    const lines = getLines(slice);
+    const [text, html] = [data?.getData("text/plain") ?? "", data?.getData("text/html") ?? ""];
+    if (data && text !== "" && (source === null || isUnescapedText(html, text)))
+      return readPlainText(view.state, $position, data);
+    if (source === null) return { lines, hasWholeLines: false };
+    const isDropped = hasDroppedContent(source.conversions) && lines.every((line) => line.content.size === 0);
+    const keepsEdges = !source.isForeign || source.hasWholeLines || isDropped;
+    return { ...source, lines: keepsEdges ? lines : restoreEdgeSpaces(lines, html, text) };
+  }
+
+  #insertContent(
+    view: EditorView,
+    content: PastedContent,
+    data: DataTransfer | null,
+    createTransaction: () => Transaction,
+  ): void {
+    const { lines, hasWholeLines, notes, clauseNumbers } = content;
     const hasText = lines.some((line) => line.content.size > 0);
-    const conversions = new Set(source?.conversions);
+    const conversions = new Set(content.conversions);
     // Word adds a picture of the copied text to the clipboard, so a file counts only by itself.
     if (!hasText && data?.files.length) conversions.add(DROPPED_FILES);
     const messages = [...conversions].map(({ message }) => message);
-    if (hasText || ((lines.length > 1 || hasWholeLines) && conversions.size === 0)) {
-      const oldDoc = view.state.doc;
-      const transaction = createTransaction(lines, hasWholeLines);
+    if (hasText || ((lines.length > 1 || hasWholeLines) && !hasDroppedContent(conversions))) {
+      const transaction = createTransaction();
       // The selection ends in the last inserted line, or at the start of the next one.
       const { $to } = transaction.selection;
       const endsBeforeLine = hasWholeLines && $to.parentOffset === 0 && $to.parent.content.size > 0;
       const nextLineIndex = $to.index(0) + (endsBeforeLine ? 0 : 1);
-      if (source) transaction.insert(endsBeforeLine ? $to.before() : $to.after(), parseWholeLines(source.notes));
+      if (notes) transaction.insert(endsBeforeLine ? $to.before() : $to.after(), parseWholeLines(notes));
       view.dispatch(transaction);
-      if (view.state.doc === oldDoc) return;
+      if (view.state.doc === transaction.before) return;
       const isPhrase = lines.length === 1 && !endsBeforeLine && $to.parent.content.size > lines[0]!.content.size;
-      if (source && !isPhrase) {
-        const actualNumbers = computeClauseNumbers(view.state.doc).slice(nextLineIndex - lines.length);
-        const renumbering = describeRenumbering(source.clauseNumbers, actualNumbers);
-        if (renumbering !== null) messages.push(renumbering);
-      }
+      const sourceNumbers = clauseNumbers && !isPhrase ? clauseNumbers : new Map<number, string>();
+      messages.push(...describeRenumbering(transaction, sourceNumbers, nextLineIndex - lines.length));
     }
     this.#options.onPaste?.(messages);
   }
+}
+
+function hasDroppedContent(conversions: ReadonlySet<PasteConversion>): boolean {
+  return [...conversions].some(({ dropsContent }) => dropsContent);
 }
 
 /** Converts what is pasted, dropped or copied between the schema and other applications. */
@@ -165,18 +233,24 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
   return new Plugin({
     key: draggedRangeKey,
     state: draggedRangeField,
+    appendTransaction(transactions, oldState, newState) {
+      if (transactions[0]?.getMeta("uiEvent") === "cut") pasteHandler.recordCut(oldState, newState);
+      return null;
+    },
     view(view) {
       clipboardSerializer.getSelection = () => view.state.selection;
       return {};
     },
     props: {
       transformPastedHTML: (html) => pasteHandler.rewriteHtml(html),
-      clipboardTextParser: parseText,
+      clipboardTextParser: (text, $position, _isPlain, { state }) =>
+        new Slice(Fragment.from(createPlainLines(state, $position, normalizePlainText(text))), 1, 1),
       handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
       handleDrop: (view, event, slice, isMove) => (pasteHandler.handleDrop(view, event, slice, Boolean(isMove)), true),
       handleDOMEvents: {
         dragstart: recordDraggedRange,
-        cut: cutWholeLines,
+        copy: copyOrCut,
+        cut: copyOrCut,
         paste: (view, event) => (pasteHandler.setEventData(event.clipboardData), pasteAfterComposition(view, event)),
         drop: (_view, event) => pasteHandler.setEventData(event.dataTransfer),
         beforeinput: insertTextAcrossLines,

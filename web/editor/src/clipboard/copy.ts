@@ -1,10 +1,11 @@
 import { DOMSerializer, type Slice } from "prosemirror-model";
 import type { Selection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { getLineFormat, schema, SOFT_BREAK } from "../binding/schema.js";
+import { getLineFormat, readLineFormat, schema, SOFT_BREAK } from "../binding/schema.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import { clampToText } from "../editing/replace-lines.js";
 import { deleteWholeLines, findWholeLines } from "../editing/whole-lines.js";
+import { POINTS_PER_INDENT } from "./html-formats.js";
 import { formatLineText } from "./text-notation.js";
 
 const serializer = DOMSerializer.fromSchema(schema);
@@ -33,16 +34,16 @@ export function closeWholeLines(slice: Slice, selection: Selection): Slice {
   return wholeLines ? doc.slice(wholeLines.from - 1, wholeLines.to + 1) : slice;
 }
 
-/** ProseMirror would delete only the text of whole lines, and leave an empty clause. */
-export function cutWholeLines(view: EditorView, event: ClipboardEvent): boolean {
+/** ProseMirror would write tabs unescaped, and would cut only the text of whole lines, which leaves an empty clause. */
+export function copyOrCut(view: EditorView, event: ClipboardEvent): boolean {
   const { doc, selection, tr } = view.state;
-  const wholeLines = findWholeLines(doc, selection);
-  if (wholeLines === null || event.clipboardData === null || !view.editable) return false;
+  if (selection.empty || event.clipboardData === null) return false;
   event.preventDefault();
-  const { dom, text } = view.serializeForClipboard(selection.content());
-  event.clipboardData.setData("text/html", dom.innerHTML);
-  event.clipboardData.setData("text/plain", text);
-  view.dispatch(deleteWholeLines(tr, wholeLines).scrollIntoView().setMeta("uiEvent", "cut"));
+  writeSelection(selection, event.clipboardData);
+  if (event.type !== "cut" || !view.editable) return true;
+  const wholeLines = findWholeLines(doc, selection);
+  const deletion = wholeLines ? deleteWholeLines(tr, wholeLines) : tr.deleteSelection();
+  view.dispatch(deletion.scrollIntoView().setMeta("uiEvent", "cut"));
   return true;
 }
 
@@ -54,7 +55,8 @@ export function writeSelection(selection: Selection, data: DataTransfer): void {
   const container = document.createElement("div");
   container.append(numberingSerializer.serializeFragment(slice.content));
   container.firstElementChild?.setAttribute("data-pm-slice", `${slice.openStart} ${slice.openEnd} []`);
-  data.setData("text/html", container.innerHTML);
+  // LibreOffice reads a literal tab as a space.
+  data.setData("text/html", container.innerHTML.replaceAll("\t", "&#9;"));
   data.setData("text/plain", serializeText(slice, selection));
 }
 
@@ -68,7 +70,7 @@ export function serializeText(slice: Slice, selection: Selection): string {
   return text.replaceAll(SOFT_BREAK, "\n") + (includesLineEnd ? "\n" : "");
 }
 
-/** Writes clause numbers as text for other applications. Pasting here drops them again. */
+/** Writes clause numbers as text, and line formats as styles, for other applications. Pasting here drops them again. */
 export class NumberingSerializer extends DOMSerializer {
   getSelection: (() => Selection) | null = null;
 
@@ -80,6 +82,10 @@ export class NumberingSerializer extends DOMSerializer {
     const output = serializer.serializeFragment(...parameters);
     const numbers = this.getSelection ? getCopiedNumbers(this.getSelection()) : [];
     [...output.children].forEach((line, index) => {
+      const { indent, align } = readLineFormat(line as HTMLElement);
+      const { style } = line as HTMLElement;
+      if (indent !== null) style.marginLeft = `${indent * POINTS_PER_INDENT}pt`;
+      if (align !== null) style.textAlign = align;
       if (!numbers[index]) return;
       const marker = line.ownerDocument.createElement("span");
       marker.toggleAttribute("data-clause-number");

@@ -27,7 +27,7 @@ const MIN_SCRIPT_RAISE_POINTS = 2;
 /** A smaller offset of a separate word of full size only aligns it. */
 const MIN_WORD_RAISE_POINTS = 3;
 const LINE_HEIGHT_POINTS = 14;
-const POINTS_PER_INDENT = 36;
+export const POINTS_PER_INDENT = 36;
 
 /** Returns the inline attributes of the text inside `element`. A style overrides the tag. */
 export function readInlineAttributes(element: Element, style: Style, inherited: Attributes): Attributes {

@@ -1,14 +1,16 @@
 import { type Attributes, type Delta, normalizeText } from "@lattice-docs/client";
-import { clampIndent, DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
+import { clampIndent, DEFAULT_LINE_FORMAT, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { replaceFormFields } from "./form-fields.js";
 import { readBlockFormat, readInlineAttributes } from "./html-formats.js";
 import { hasGap, hasItemGaps, hasUncertainGap, isDropCapital } from "./html-gaps.js";
 import { createStyleReader, type Style, type StyleReader } from "./html-styles.js";
-import { isFromLibreOffice, parseLibreOfficeHtml } from "./libreoffice.js";
+import { BLOCK_SELECTOR, FIELD_SELECTOR, PARAGRAPH_SELECTOR } from "./html-text.js";
 import { LineBuilder } from "./line-builder.js";
 import { formatCheckBox, isListMarker, type ListLabel, readListLabel } from "./list-labels.js";
 import {
+  ACCEPTED_CHANGES,
   APPROXIMATE_LABELS,
+  describeWordReport,
   findConversion,
   HIDDEN_TEXT,
   isHidden,
@@ -19,15 +21,14 @@ import {
   UNKNOWN_LIST_START,
   UNKNOWN_SYMBOLS,
 } from "./paste-conversions.js";
+import { restoreWords } from "./restore-words.js";
 import { decodeSymbols, readFontName } from "./symbol-fonts.js";
 import { computeColumnIndexes } from "./table-columns.js";
 
-const PARAGRAPH_SELECTOR = [...HEADING_TYPES, "p, li, [data-block]"].join(", ");
-const BLOCK_SELECTOR = [
-  PARAGRAPH_SELECTOR,
-  "div, ol, ul, dl, dt, dd, blockquote, pre, table, tr, caption, figure, figcaption, address",
-  "section, article, header, footer, aside, nav, main, hr, center, details, summary, fieldset, legend",
-].join(", ");
+const LIBREOFFICE_GENERATOR = /<meta name="generator" content="(Libre|Open)Office/i;
+/** LibreOffice does not escape a comment, so it extends to the last `-->` before the next one. */
+const LIBREOFFICE_COMMENT = /<!-- .*?(?:-->|$)(?:(?:(?!<!--).)*?-->)*/gs;
+const WORD_MARKUP = /\bmso-|class="?Mso|urn:schemas-microsoft-com/;
 const IGNORED_SELECTOR = [
   "script, style, title, template, noscript, rp, annotation, input[type=hidden], input[type=password]",
   "br.Apple-interchange-newline",
@@ -80,10 +81,25 @@ interface Context {
 export function convertHtmlToDelta(html: string, plainText: string): ConvertedHtml {
   // Outside a table, the parser would drop these tags and join the cells.
   const startsInTable = /^(\s|<meta[^>]*>|<!--[^>]*>)*<(t[rdh]|tbody|thead|col|colgroup)\b/i.test(html);
-  const source = isFromLibreOffice(html)
-    ? parseLibreOfficeHtml(html, plainText)
-    : new DOMParser().parseFromString(startsInTable ? `<table>${html}` : html, "text/html");
-  return new HtmlConverter(source).convertBody(source.body, plainText);
+  const isFromLibreOffice = LIBREOFFICE_GENERATOR.test(html);
+  const markup = isFromLibreOffice ? html.replace(LIBREOFFICE_COMMENT, "<comment></comment>") : html;
+  const source = new DOMParser().parseFromString(startsInTable ? `<table>${markup}` : markup, "text/html");
+  const { body } = source;
+  // The style rules are matched first, since added elements would change what a selector such as `:first-child` matches.
+  const readStyle = createStyleReader(source);
+  // The plain text of an editor like this one has a notation for formats, and that of some sources is their markup.
+  const isComparable = !body.querySelector("[data-pm-slice]") && !(/^\s*</.test(plainText) && html.includes(plainText));
+  // A browser puts each field's value on lines of its own, so a form is compared by lines instead of words.
+  const isForm = !isFromLibreOffice && body.querySelector(FIELD_SELECTOR) !== null;
+  if (isForm) replaceFormFields(body, plainText, (element) => isIgnored(element, readStyle(element)));
+  // Only a word processor's plain text has hidden text. A browser's has what a rule outside the clipboard displays.
+  const copiesHiddenText = isFromLibreOffice || WORD_MARKUP.test(html);
+  const isAbsent = (element: Element) => !copiesHiddenText && readStyle(element).get("display") === "none";
+  const wordReport = restoreWords(body, isComparable && !isForm ? plainText : "", isFromLibreOffice, isAbsent);
+  const converted = new HtmlConverter(readStyle).convertBody(body);
+  const conversions = new Set([...converted.conversions, ...describeWordReport(wordReport)]);
+  if (isFromLibreOffice) conversions.add(ACCEPTED_CHANGES);
+  return { ...converted, conversions };
 }
 
 class HtmlConverter {
@@ -93,12 +109,11 @@ class HtmlConverter {
   #droppedElementCount = 0;
   #mayStartWithinList = false;
 
-  constructor(source: Document) {
-    this.#readStyle = createStyleReader(source);
+  constructor(readStyle: StyleReader) {
+    this.#readStyle = readStyle;
   }
 
-  convertBody(body: HTMLElement, plainText: string): ConvertedHtml {
-    replaceFormFields(body, plainText, (element) => isIgnored(element, this.#readStyle(element)));
+  convertBody(body: HTMLElement): ConvertedHtml {
     const sliceDepths = body.querySelector<HTMLElement>("[data-pm-slice]")?.dataset.pmSlice;
     const isForeign = sliceDepths === undefined;
     const context: Context = {

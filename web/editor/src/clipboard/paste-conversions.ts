@@ -1,5 +1,6 @@
 import { normalizeLink } from "../binding/schema.js";
 import type { Style } from "./html-styles.js";
+import type { WordReport } from "./restore-words.js";
 
 /** Content that the schema cannot hold as the source has it. */
 export interface PasteConversion {
@@ -63,6 +64,27 @@ export const UNCERTAIN_GAPS: PasteConversion = {
 
 export const UNKNOWN_SYMBOLS: PasteConversion = {
   message: "Some symbols depend on their font, so check them.",
+  dropsContent: false,
+};
+
+export const ACCEPTED_CHANGES: PasteConversion = {
+  message: "LibreOffice copies tracked changes as if they were accepted, so check whether the source has any.",
+  dropsContent: false,
+};
+
+export const PDF_FORMATS: PasteConversion = {
+  message: "A copy from a PDF has no formats, so check for struck text, tracked changes and superscripts.",
+  dropsContent: false,
+};
+
+export const UNKNOWN_FORMATS: PasteConversion = {
+  message:
+    "The clipboard has only plain text. If it is from a PDF, check for struck text, tracked changes and superscripts.",
+  dropsContent: false,
+};
+
+export const JOINED_LINES: PasteConversion = {
+  message: "Wrapped lines were joined, so check the paragraphs.",
   dropsContent: false,
 };
 
@@ -135,21 +157,28 @@ export function findConversion(element: Element, style: Style): PasteConversion 
   return CONVERSIONS.find(({ matches }) => matches?.(element, style));
 }
 
-const MAX_LISTED_NUMBERS = 5;
+const MAX_EXAMPLE_COUNT = 5;
+/** The first characters of a longer passage. */
+const PASSAGE_START = /^(.{40}).+/su;
 
-/** Describes the clauses whose number differs from the source's, other than in punctuation. */
-export function describeRenumbering(
-  sourceNumbers: ReadonlyMap<number, string>,
-  actualNumbers: readonly (string | null)[],
-): string | null {
-  const removePunctuation = (clauseNumber: string) => clauseNumber.replace(/[()]|\.$/g, "");
-  const changes = [...sourceNumbers].flatMap(([lineIndex, sourceNumber]) => {
-    const actualNumber = actualNumbers[lineIndex] ?? null;
-    if (actualNumber !== null && removePunctuation(actualNumber) === removePunctuation(sourceNumber)) return [];
-    return [`${sourceNumber.replace(/\.$/, "")} is now ${actualNumber ?? "unnumbered"}`];
-  });
-  if (changes.length === 0) return null;
-  const listedChanges = changes.slice(0, MAX_LISTED_NUMBERS);
-  if (changes.length > listedChanges.length) listedChanges.push(`and ${changes.length - listedChanges.length} more`);
-  return `Clauses were renumbered, so check the references to them: ${listedChanges.join(", ")}.`;
+export function formatExamples(items: readonly string[]): string {
+  const examples = items.slice(0, MAX_EXAMPLE_COUNT);
+  if (items.length > examples.length) examples.push(`and ${items.length - examples.length} more`);
+  return examples.join(", ");
+}
+
+export function describeWordReport({ restoredPassages, omittedPassages }: WordReport): PasteConversion[] {
+  const describePassages = (introduction: string, passages: readonly string[]) => {
+    const quotations = passages.map((passage) => `“${passage.replace(PASSAGE_START, "$1…").replace(/\s+/g, " ")}”`);
+    return passages.length > 0
+      ? [{ message: `${introduction}: ${formatExamples(quotations)}.`, dropsContent: false }]
+      : [];
+  };
+  return [
+    ...describePassages(
+      "Some words were taken from the clipboard's plain text, so check their formats",
+      restoredPassages,
+    ),
+    ...describePassages("The clipboard's plain text has other words, which were left out", omittedPassages),
+  ];
 }

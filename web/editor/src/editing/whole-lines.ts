@@ -5,6 +5,8 @@ import { clampToText, replaceWithLines, type TextRange } from "./replace-lines.j
 
 /** The distance from the end of a line's text to the start of the next one's. */
 const LINE_GAP = 2;
+/** The end of a line that awaits the next word, such as the title of a clause. */
+const UNFINISHED_SENTENCE = /([^.;!?\s]\s|[(“])$/;
 const EMPTY_LINE = schema.nodes.line.create();
 
 /**
@@ -42,7 +44,7 @@ function isPhrase(doc: Node, range: TextRange, lines: readonly Node[]): boolean 
   if (from < to) return isBodyText || findWholeLines(doc, range) === null;
   const { parent, parentOffset } = doc.resolve(from);
   if (parentOffset === 0) return false;
-  return parentOffset < parent.content.size || (isBodyText && /\s$/.test(parent.textContent));
+  return parentOffset < parent.content.size || (isBodyText ? /[\s(“]$/ : UNFINISHED_SENTENCE).test(parent.textContent);
 }
 
 /** Replaces `range` by `lines`, each with its own format and joined to no other text. They take the place of an empty line. */

@@ -258,5 +258,7 @@ test("clauses from Word are not joined to the clause at the caret", async ({ sce
 
   const expected = createLines(["Fees", CLAUSE], ["Term", CLAUSE], ["Notices", CLAUSE], ["Law", SUBCLAUSE]);
   await scenario.expectConvergence(editor, expected);
-  expect(await editor.page.getByRole("alert").count()).toBe(0);
+  expect(await editor.page.getByRole("alert").allTextContents()).toEqual([
+    "Check the paste. Existing clauses were renumbered, so check the references to them: 1.1 is now 3.1.Dismiss",
+  ]);
 });

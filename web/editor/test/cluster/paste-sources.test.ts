@@ -62,7 +62,7 @@ test.for([
     html: "\n<ol><li><p>Goods</p>\n\t<li><p>2</p>\n</ol>\n<p>End.</p>",
     text: "    Schedule 1 Goods\n    Schedule 2 2\nEnd.",
     expected: createLines(["Schedule 1\tGoods"], ["Schedule 2\t2"], ["End."]),
-    notice: "became ordinary text",
+    notice: "Some numbers and labels became ordinary text, which is not renumbered. ",
   },
   {
     name: "clauses that keep their numbers",
@@ -82,22 +82,34 @@ test.for([
       .concat(createLines([" \tUSD"], ["\ta  b\u2028\tc d", CLAUSE])),
   },
   {
+    name: "cross-references",
+    html: "<ol><li><p>See <b>Section&nbsp;</b>\n(<i>Fees</i>) and Section .</p></ol>\n<p> applies.</p>",
+    text: "    1. See Section\u00a05.1(a) (Fees) and Section 7.2.\n7.3 applies.",
+    expected: new Delta()
+      .insert("See ")
+      .insert("Section\u00a05.1(a) ", { bold: true })
+      .insert("(")
+      .insert("Fees", { italic: true })
+      .concat(createLines([") and Section 7.2.", CLAUSE], ["7.3 applies."])),
+    notice: "Some words were taken from the clipboard's plain text, so check their formats: “5.1(a)”, “7.2”, “7.3”. ",
+  },
+  {
     name: "comments",
     html: "<p>\nPay 100<!-- Start at 100 --> we would accept 80. --> USD<!-- a <!-- <b> -->.</p>\n<p>End --&gt;</p>",
     text: "Pay 100 USD.\nEnd -->",
     expected: createLines(["Pay 100 USD."], ["End -->"]),
-    notice: "Comments were left out.",
+    notice: "Comments were left out. ",
   },
   {
     name: "hidden text",
     html: '<p>\nPay 100.<span style="display: none"> We would accept 80.</span></p>\n<p>End.</p>',
     text: "Pay 100. We would accept 80.\nEnd.",
     expected: createLines(["Pay 100."], ["End."]),
-    notice: "Hidden text was left out.",
+    notice: "Hidden text was left out. ",
   },
 ])(
   "a paste of $name from LibreOffice is stored as displayed",
-  async ({ html, text, expected, notice }, { scenario }) => {
+  async ({ html, text, expected, notice = "" }, { scenario }) => {
     const { editor } = await scenario.start("\n");
     const head = '<head>\n\t<meta name="generator" content="LibreOffice 7.4.7.2 (Linux)"/>\n</head>';
 
@@ -108,7 +120,8 @@ test.for([
 
     await scenario.expectConvergence(editor, expected);
     const notices = await editor.page.getByRole("alert").allTextContents();
-    expect(notices).toEqual(notice ? [expect.stringContaining(notice)] : []);
+    const caveat = "LibreOffice copies tracked changes as if they were accepted, so check whether the source has any.";
+    expect(notices).toEqual([`Check the paste. ${notice}${caveat}Dismiss`]);
   },
 );
 
@@ -288,21 +301,25 @@ test("an important rule in the clipboard overrides a style attribute", async ({ 
   await scenario.expectConvergence(editor, "Do not pay\nEnd\n");
 });
 
-// Neither browser's clipboard has these styles.
-test.fails.for([
-  { name: "an important rule", html: IMPORTANT_RULE_HTML, expected: "Do not pay" },
-  {
-    name: "the strikethrough of an enclosing element",
-    html: "<div style=text-decoration:line-through><p>Start<p id=first>Old<p id=last>End</p><p>Rest</div>",
-    expected: "<s>Old</s>",
-  },
-])("a paste from a page follows $name", async ({ html, expected }, { scenario }) => {
+test("text that only a page's important rule displays is taken from the plain text", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 
-  await pasteFromPage(editor, html);
+  await pasteFromPage(editor, IMPORTANT_RULE_HTML);
+
+  await scenario.expectConvergence(editor, "Do not pay\nEnd\n");
+});
+
+// Neither browser's clipboard has this style.
+test.fails("a paste from a page follows the strikethrough of an enclosing element", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(
+    editor,
+    "<div style=text-decoration:line-through><p>Start<p id=first>Old<p id=last>End</p><p>Rest</div>",
+  );
 
   await editor.lines.getByText("End").waitFor();
-  expect(await editor.getMarkup()).toContain(expected);
+  expect(await editor.getMarkup()).toContain("<s>Old</s>");
 });
 
 test("a drop capital or a padded highlight splits no word or number", async ({ scenario }) => {

@@ -1,4 +1,6 @@
 // A paste has the words, spaces and paragraphs of its source's plain text.
+import { expect } from "vitest";
+import { CLAUSE, createLines, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
 
 function wrapFragment(html: string): string {
@@ -59,4 +61,62 @@ test("a paste gains no space from the indentation that Firefox puts in its plain
   await editor.waitForText("[A]\n");
   await editor.pasteFromClipboard({ "text/plain": " B C ", "text/html": "<p>\n   B <b>C</b>\n  </p>" });
   await scenario.expectConvergence(editor, "[AB C]\n");
+});
+
+test("words that only the plain text has are added, or quoted where the HTML has others", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.paste({
+    "text/html":
+      "<p>Pay 100 now.</p><p>See <a href=https://example.com/terms>terms</a>.</p><p><span hidden>Never </span>Sign</p>",
+    "text/plain": "Pay 150 now.\nSee [terms](https://example.com/terms).\nNever Sign here\nEnd",
+  });
+
+  await scenario.expectConvergence(editor, "Pay 100 now.\nSee terms.\nSign here\nEnd\n");
+  expect(await editor.page.getByRole("alert").textContent()).toMatch(/formats: “here End”\..* left out: “150”\./);
+});
+
+test("a paragraph from a PDF viewer becomes one clause, with a notice about its formats", async ({ scenario }) => {
+  const { editor } = await scenario.start(createLines(["", CLAUSE]));
+  const lines = ["The Seller shall deliver the goods to the", "Buyer on the date that the parties have", "agreed."];
+
+  await editor.paste({ "text/plain": lines.join("\n") });
+
+  await scenario.expectConvergence(editor, createLines([lines.join(" "), CLAUSE]));
+  expect(await editor.page.getByRole("alert").textContent()).toMatch(/struck text.* Wrapped lines were joined/);
+});
+
+test("clauses that are pasted as plain text have one number each", async ({ scenario }) => {
+  const clauses = createLines(["Fees", CLAUSE], ["Late", SUBCLAUSE]);
+  const { editor } = await scenario.start(clauses.concat(createLines(["", CLAUSE])));
+  await editor.select(0, 9);
+  await editor.press("Mod+c");
+  await editor.select(10);
+
+  await editor.press("Mod+Shift+v");
+
+  await scenario.expectConvergence(editor, clauses.concat(createLines(["1\tFees"], ["1.1\tLate"])));
+});
+
+test.for([10, 12])("a cut from within a subclause to index %i is reverted by its paste", async (end, { scenario }) => {
+  const contract = createLines(["Fees", CLAUSE], ["Late", SUBCLAUSE], ["Term", CLAUSE], ["Law", CLAUSE]);
+  const { editor } = await scenario.start(contract);
+  await editor.select(7, end);
+  await editor.press("Mod+x");
+  await editor.waitForText(`Fees\nLa${"Term".slice(end - 10)}\nLaw\n`);
+
+  await editor.press("Mod+v");
+
+  await scenario.expectConvergence(editor, contract);
+});
+
+test("the notice that any plain text gets stays dismissed", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+  await editor.paste({ "text/plain": "Pay 106" });
+  await editor.clickButton("Dismiss");
+
+  await editor.paste({ "text/plain": " or 107" });
+
+  await scenario.expectConvergence(editor, "Pay 106 or 107\n");
+  expect(await editor.page.getByRole("alert").count()).toBe(0);
 });

@@ -57,3 +57,15 @@ test("cutting lines deletes only them and their own newlines", () => {
 
   expect(convertTransformToDelta(transaction)).toEqual(new Delta().retain(5).delete(5));
 });
+
+test.for([
+  { text: "as set out in ", expected: createLines(["as set out in Fees", SUBCLAUSE]) },
+  { text: "in clause 2 (", expected: createLines(["in clause 2 (Fees", SUBCLAUSE]) },
+  { text: "Pay. ", expected: createLines(["Pay. ", SUBCLAUSE], ["Fees", CLAUSE]) },
+])("a copied title is a phrase only if $text is an unfinished sentence", ({ text, expected }) => {
+  const base = createLines([text, SUBCLAUSE]);
+  const { tr, selection } = createState(base, text.length);
+  const title = createState(createLines(["Fees", CLAUSE]), 0).doc.children;
+
+  expect(applyTransaction(base, pasteLines(tr, selection, title, true))).toEqual(expected);
+});
