@@ -4,6 +4,6 @@
 
 **Cause.** A group of over 32 lines is split. The browser skips a new group until its first frame, so `preserveVisibleText` measures it at its estimated height, and the next frame gives it the real one.
 
-**Open.** In an attempt, a new group that takes over existing lines had `content-visibility: visible` for two animation frames. The test below then passed, and the tester's case moved by at most 1 px in 4 of 4 runs. The change affects every long document and was not run through the whole browser suites, so it is not included.
+**Fix.** A new group that takes over existing lines has `content-visibility: visible` for two animation frames. New groups of new lines, as in a large paste, are still skipped.
 
-**Test.** `remote-edits-and-view.test.ts`, "inserts above it split its group", is expected to fail.
+**Test.** `remote-edits-and-view.test.ts`, "inserts above it split its group".

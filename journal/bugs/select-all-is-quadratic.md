@@ -12,6 +12,11 @@
 
 Each figure is one run, on an overloaded machine.
 
-**Open.** The attempt turned off `content-visibility` in the document and the outline from Ctrl+A until the selection collapsed. It did not help Firefox, which takes 2 and 10 s for 9,000 clauses. It was not run through the whole browser suites, so it is not included.
+**Fix.** In Chromium, nothing in the document or the outline is skipped while the whole text is selected. That did not help Firefox, which took 2 and 10 s for 9,000 clauses. One later run of each:
 
-**Test.** `long-document.test.ts`, "no line or outline entry is skipped", is expected to fail. It checks the cause and not the time.
+| The same figures | 1,000 clauses | 3,000 | 9,000 |
+|---|---|---|---|
+| 0.4.0 | 0.3, 0.9 | 1.4, 2.1 | 7.6, 12.4 |
+| The fix | 0.2, 0.6 | 0.6, 1.7 | 1.7, 4.6 |
+
+**Test.** `long-document.test.ts`, "no line or outline entry is skipped". It checks the cause and not the time.

@@ -9,7 +9,8 @@ import { createElement, throttleCalls } from "./dom.js";
 
 const UPDATE_DELAY_MILLIS = 500;
 const MAX_ENTRIES = 500;
-const MAX_TITLE_LENGTH = 80;
+/** Counts code points, so that no surrogate pair is split. */
+const TITLE = /^.{0,80}/su;
 
 interface OutlineEntry {
   readonly position: number;
@@ -25,7 +26,7 @@ function collectEntries(doc: Node): OutlineEntry[] {
     const { block, indent } = getLineFormat(line);
     const isListed = findHeadingType(block) !== null || (block === "ordered" && indent === null);
     if (!isListed || line.content.size === 0 || entries.length === MAX_ENTRIES) return;
-    const title = line.textContent.slice(0, MAX_TITLE_LENGTH).replaceAll(SOFT_BREAK, " ");
+    const title = TITLE.exec(line.textContent)![0].replaceAll(SOFT_BREAK, " ");
     entries.push({ position: offset + 1, clauseNumber: clauseNumbers[lineIndex] ?? "", title });
   });
   return entries;

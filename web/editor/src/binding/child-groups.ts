@@ -9,6 +9,15 @@ export function findGroup(child: Element): HTMLSlotElement | undefined {
 }
 
 /**
+ * Gives a new group of existing children the part `split` until it has been laid out. The browser would skip it in its
+ * first frame, and the text below would move by the error of its estimated height.
+ */
+function markAsSplit(slot: HTMLSlotElement): void {
+  slot.part.add("split");
+  requestAnimationFrame(() => requestAnimationFrame(() => slot.part.remove("split")));
+}
+
+/**
  * Lays out the children of `host` in groups, which a style sheet can skip with `content-visibility` on `::part(group)`.
  * The browser otherwise visits every child in every frame, even a skipped one. Each group is a slot in a closed shadow tree,
  * so the children stay the children of `host`. A group has its number of children in `--child-count`.
@@ -37,6 +46,7 @@ export class ChildGroups {
     for (const [slot, children] of this.#childrenBySlot) {
       if (previousSlot !== undefined && previousSlot.nextSibling !== slot) previousSlot.after(slot);
       previousSlot = slot;
+      if (!previous.has(slot) && children.some((child) => slotsByChild.has(child))) markAsSplit(slot);
       if (children.length !== previous.get(slot)?.length) slot.style.setProperty("--child-count", `${children.length}`);
       slot.part.toggle("last", children.at(-1) === host.lastElementChild);
       for (const child of children) {

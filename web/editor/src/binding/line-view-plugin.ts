@@ -14,6 +14,10 @@ export function getDrawnLineCount(view: EditorView): number {
   return drawnLineCounts.get(view) ?? 0;
 }
 
+function isChromium(): boolean {
+  return navigator.userAgent.includes("Chrome/");
+}
+
 /** Renders a line as the schema does, but does not treat a changed attribute as user input. */
 const createLineView: NodeViewConstructor = (line, view) => {
   drawnLineCounts.set(view, getDrawnLineCount(view) + 1);
@@ -66,7 +70,7 @@ function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
 /** Returns a function that groups the lines, and exempts the caret's line from `content-visibility`. */
 function createLineUpdater(view: EditorView): () => void {
   // Firefox's arrow keys move the caret to a wrong line at the edge of a group, and Safari is untested.
-  const groups = navigator.userAgent.includes("Chrome/") ? new ChildGroups(view.dom) : null;
+  const groups = isChromium() ? new ChildGroups(view.dom) : null;
   const setCaretLines = createLineMarker("caret");
   let [drawnLineCount, lineCount] = [-1, -1];
   return () => {
@@ -82,7 +86,11 @@ function createLineUpdater(view: EditorView): () => void {
 /** Lets plugins set presentational attributes on line elements, and keeps the caret working on skipped lines. */
 export function createLineViewPlugin(): Plugin {
   return new Plugin({
-    props: { nodeViews: { line: createLineView } },
+    props: {
+      nodeViews: { line: createLineView },
+      attributes: ({ doc, selection }): Record<string, string> =>
+        isChromium() && selection.from <= 1 && selection.to >= doc.content.size - 1 ? { "data-all-selected": "" } : {},
+    },
     view(view) {
       const listeners = new AbortController();
       bindCaretKeys(view, listeners.signal);

@@ -16,6 +16,8 @@ const IPV4_ADDRESS = /^[\d.]+$/;
 
 /** Returns the link for a typed `address`, or null if there is none. Completes a domain name or email address. */
 export function parseAddress(address: string): string | null {
+  // The URL parser would take the words of `see jo@example.com` for a user name.
+  if (/^[^?#]*\s[^/?#]*@/.test(address)) return null;
   if (!PROTOCOL.test(address) && /^[^/?#]+@/.test(address)) return normalizeLink(`mailto:${address}`);
   const url = normalizeLink(PROTOCOL.test(address) ? address : `https://${address}`);
   if (url === null) return null;

@@ -1,5 +1,5 @@
 import type { Attributes } from "@lattice-docs/client";
-import type { LineFormat } from "../binding/schema.js";
+import { DEFAULT_LINE_FORMAT, type LineFormat } from "../binding/schema.js";
 
 const MARK_NAMES: Record<string, string> = { strike: "strikethrough", script: "superscript or subscript" };
 const BLOCK_NAMES: Record<string, string> = { ordered: "clause", bullet: "bullet", quote: "quotation" };
@@ -7,7 +7,7 @@ const BLOCK_NAMES: Record<string, string> = { ordered: "clause", bullet: "bullet
 /** By attribute, the users whom a description names. */
 export type FormatUsers = Readonly<Record<string, string>>;
 
-/** Describes a change of inline formats, in which null removes a key. */
+/** Describes a change of formats, in which null removes a key. */
 export function describeMarkChange(change: Attributes, users: FormatUsers = {}): string {
   return Object.entries(change)
     .map(([key, value]) => describeMark(key, value) + describeUser(users[key]))
@@ -32,6 +32,9 @@ export function describeLineChange(
 }
 
 function describeMark(key: string, value: Attributes[string]): string {
+  if (key in DEFAULT_LINE_FORMAT) {
+    return `set to ${getPropertyNames({ ...DEFAULT_LINE_FORMAT, [key]: value })[key as keyof LineFormat]}`;
+  }
   const name = MARK_NAMES[key] ?? key;
   if (value === null) return `${name} removed`;
   if (typeof value !== "string") return `${name} added`;

@@ -1,6 +1,7 @@
 import type { DocumentHistory, ExportFormat, Version } from "@lattice-docs/client";
 import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
+import { showDialog } from "../app/dialog.js";
 import { createButton, createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
 import { readNameLookup } from "./author-names.js";
@@ -26,6 +27,9 @@ export class HistoryPanel {
   readonly #list: VersionList;
   readonly #freezeSection = createElement("div", { className: "freeze-section" });
   readonly #subject = createElement("p", { className: "history-subject", role: "status" });
+  readonly #restoreButton = createButton("Restore…", () =>
+    showRestoreDialog(this.#history, this.#context, this.#selectedSeq!, () => this.#showLiveDocument()),
+  );
   #selectedSeq: number | null = null;
   #lastReload = { seq: 0, timeMillis: 0 };
   #isRefreshing = false;
@@ -50,7 +54,10 @@ export class HistoryPanel {
       this.#list.element,
     );
     this.toggleButton.ariaExpanded = "false";
-    context.liveDocument.on("frozen", () => void this.#updateFreezeSection());
+    context.liveDocument.on("frozen", () => {
+      this.#restoreButton.remove();
+      void this.#updateFreezeSection();
+    });
     context.liveDocument.on("change", () => this.#updateSubject());
   }
 
@@ -106,11 +113,7 @@ export class HistoryPanel {
     const buttons: HTMLElement[] = [];
     if (liveDocument.role !== "viewer") {
       buttons.push(createButton("Name…", () => this.#nameVersion(version)));
-      if (liveDocument.frozenSeq === null) {
-        const restoreVersion = () =>
-          showRestoreDialog(this.#history, this.#context, version.seq, () => this.#showLiveDocument());
-        buttons.push(createButton("Restore…", restoreVersion));
-      }
+      if (liveDocument.frozenSeq === null) buttons.push(this.#restoreButton);
     }
     buttons.push(createButton("Back to document", () => this.#showLiveDocument()));
     this.#setSelection(version);
@@ -158,7 +161,13 @@ export class HistoryPanel {
 
   #confirmFreeze(): void {
     const reviewedSeq = this.#selectedSeq === null ? this.#context.liveDocument.seq : this.preview.displayedSeq;
-    if (reviewedSeq !== null) showFreezeDialog(this.#history, this.#context, reviewedSeq);
+    if (reviewedSeq !== null) {
+      showFreezeDialog(this.#history, this.#context, reviewedSeq);
+      return;
+    }
+    const advice =
+      "Only a version on the screen can be frozen. Wait until it has loaded, choose it again, or go back to the document.";
+    showDialog({ title: "The version is not displayed", content: [createElement("p", {}, advice)] });
   }
 
   async #downloadExport(format: ExportFormat, seq = this.#selectedSeq): Promise<void> {

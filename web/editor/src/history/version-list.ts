@@ -56,17 +56,21 @@ export class VersionList {
     this.#renderItems();
   }
 
-  /** Updates the elements in place, so that a reload takes away neither the focus nor a click in progress. */
+  /** Updates the elements in place, so that a reload takes away no click in progress. The focus stays with its version. */
   #renderItems(): void {
     const selected = this.#selectedVersion;
+    const findButtons = () => [...this.#items.querySelectorAll("button")];
+    const focused = this.#displayedVersions[findButtons().findIndex((button) => button === document.activeElement)];
     const versions = [...this.#loadedVersions];
     // The server stops listing the latest version when its run of edits continues.
-    if (selected && !versions.some(({ seq }) => seq === selected.seq)) versions.push(selected);
+    for (const kept of [selected, focused])
+      if (kept && !versions.some(({ seq }) => seq === kept.seq)) versions.push(kept);
     this.#displayedVersions = versions.sort((first, second) => second.seq - first.seq);
     while (this.#items.childElementCount > versions.length) this.#items.lastElementChild!.remove();
     while (this.#items.childElementCount < versions.length) this.#appendItem();
-    this.#items.querySelectorAll("button").forEach((button, index) => {
+    findButtons().forEach((button, index) => {
       const version = versions[index]!;
+      if (version.seq === focused?.seq) button.focus({ preventScroll: true });
       button.ariaCurrent = String(version.seq === selected?.seq);
       [getVersionTitle(version), formatTime(version.time), version.users.join(", ")].forEach((text, fieldIndex) => {
         button.children[fieldIndex]!.textContent = text;

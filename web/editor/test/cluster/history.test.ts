@@ -144,7 +144,7 @@ const FORMAT_CASES: Record<string, { content: Delta; edits: ["bob" | "carol", De
     ],
     expectedRows: [
       "1 Fees",
-      "[-2-][+1.1+] Pay [+¶+]carol: indent added by bob[~¶~]bob: level 1 → level 2",
+      "[-2-][+1.1+] Pay [+¶+]carol: set to level 2 by bob[~¶~]bob: level 1 → level 2",
       "[+1.2+] now[~¶~]bob: level 1 → level 2",
     ],
   },

@@ -182,9 +182,9 @@ test("a paragraph format of every clause is one edit in each window, and one und
 });
 
 // Chromium takes quadratic time for that selection while any element is skipped.
-test
-  .skipIf(getBrowserName() === "firefox")
-  .fails("no line or outline entry is skipped from Select All until the selection collapses", async ({ scenario }) => {
+test.skipIf(getBrowserName() === "firefox")(
+  "no line or outline entry is skipped from Select All until the selection collapses",
+  async ({ scenario }) => {
     const { editor } = await scenario.start(
       createLines(...LINES.map((line): [string, typeof CLAUSE] => [line, CLAUSE])),
     );
@@ -203,4 +203,5 @@ test
     await expect.poll(countSkippedElements, POLL_OPTIONS).toBeGreaterThan(LINES.length);
     await editor.type("x");
     await scenario.expectConvergence(editor, `x${TEXT}`);
-  });
+  },
+);

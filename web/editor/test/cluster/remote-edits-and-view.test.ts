@@ -108,9 +108,9 @@ test("a line stays in position while others add and delete lines just above the 
 });
 
 // Only Chromium has groups.
-test
-  .skipIf(getBrowserName() === "firefox")
-  .fails("a line stays in position while inserts above it split its group", async ({ scenario }) => {
+test.skipIf(getBrowserName() === "firefox")(
+  "a line stays in position while inserts above it split its group",
+  async ({ scenario }) => {
     // The wrapped lines are much higher than the estimate for lines that were never laid out.
     const lines = Array.from({ length: 400 }, (_, index) => `line ${index} ${"and more words ".repeat(40)}\n`);
     const { editor, remote } = await scenario.start(lines.join(""));
@@ -122,7 +122,8 @@ test
       await editor.waitForText(remote.getText());
       expect(Math.abs((await measureLineTop(editor, "line 205 ", false)) - initialTop)).toBeLessThan(10);
     }
-  });
+  },
+);
 
 /** Returns the top of the line that starts with `prefix` after several frames, in the first of which it `scrolls` to it. */
 function measureLineTop({ textbox }: EditorWindow, prefix: string, scrolls: boolean): Promise<number> {

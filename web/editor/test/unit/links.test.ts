@@ -29,6 +29,8 @@ test.for([
   "clause 4.2",
   "#4.2",
   "/terms",
+  "see jo@example.com",
+  "mailto:see jo@example.com",
   "ftp://example.com",
 ])("%s is not an address", (address) => expect(parseAddress(address)).toBeNull());
 
