@@ -85,6 +85,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [editor-page-states](editor-page-states.md) | The editor page's origin and token |
 | [editor-review](editor-review.md) | An independent review of the editor with scripted sessions |
 | [editor-intent](editor-intent.md) | Cancellation, focus, moving whole lines, pastes, and names in the history |
+| [paste-comparison](paste-comparison.md) | Comparing a paste with the clipboard's plain text, and clause numbers before and after it |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 | [editor-closing-call](editor-closing-call.md) | Frames in a closing call: why remote keys waited, groups of lines as slots, and what marks cost the SDK and the owner |
 | [sdk-entry-cost](sdk-entry-cost.md) | A constant cost per entry in a closing call: undo as spans, and watched words |

@@ -143,6 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
 | [duplicate-removal-ends-mark](duplicate-removal-ends-mark.md) | a deleted line returned unmarked next to an undo |
 | [editor-path-shows-json-error](editor-path-shows-json-error.md) | a link to `/editor#…` showed a JSON error |
+| [editor-small-faults](editor-small-faults.md) | ten small faults of the editor's page, its copies and its history panel |
 | [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
 | [entry-scans-pending-edit](entry-scans-pending-edit.md) | a copy with 30,000 pending replacements fell behind a busy room |
 | [epoch-begins-twice](epoch-begins-twice.md) | the uncommitted log of a resumed owner's first takeover won over the commits of its second |
@@ -251,6 +252,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [paste-joins-floated-letter](paste-joins-floated-letter.md) | a floated `A ` and `Buyer` were pasted as `ABuyer`, without a notice |
 | [paste-joins-margin-number](paste-joins-margin-number.md) | clause `5` and its `30 days` were pasted as `530 days` |
 | [paste-joins-spaced-flex-items](paste-joins-spaced-flex-items.md) | the flex items `10` and `500` were pasted as `10500`, without a notice |
+| [paste-loses-references](paste-loses-references.md) | a paste lost section references, or changed meaning or numbers without a notice |
 | [paste-notice-for-columns](paste-notice-for-columns.md) | a paste of a page's columns got a false notice about spaces |
 | [paste-splits-at-word-break](paste-splits-at-word-break.md) | `12<wbr>50` in an inline flex element was pasted as `12 50` |
 | [paste-splits-flex-items](paste-splits-flex-items.md) | a paste put a space into `$1,250.50` |
@@ -366,6 +368,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [together-14](together-14.md) | after her own Enter, a user typed in another user's new line |
 | [together-15](together-15.md) | Ctrl+Z removed an older piece of the user's own text |
 | [token-expires-during-page-load](token-expires-during-page-load.md) | the token renewal tests depended on the machine's speed |
+| [token-stays-in-url](token-stays-in-url.md) | every copy put the token on the system clipboard |
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
 | [two-sentences-marked](two-sentences-marked.md) | two sentences that were typed at one index got a false mark after a short disconnect |
 | [typed-numbers-marked](typed-numbers-marked.md) | two typists who each began a number before another got a false mark |
