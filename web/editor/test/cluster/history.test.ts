@@ -325,8 +325,9 @@ test("a freeze stops at a conflict that is marked after the accepted list was re
   await clickButton(page, "Freeze for signing…");
   await clickButton(page, "Freeze");
   await acceptance.check();
+  let storesMark = true;
   await page.route(/\/freeze/, async (route) => {
-    if (route.request().method() === "POST") await storeMark(2, 14, 18);
+    if (storesMark && route.request().method() === "POST") await storeMark(2, 14, 18);
     await route.continue();
   });
 
@@ -335,7 +336,7 @@ test("a freeze stops at a conflict that is marked after the accepted list was re
   await expect.poll(() => listItems.count(), POLL_OPTIONS).toBe(2);
   expect(await acceptance.isChecked()).toBe(false);
   expect(await scenario.createClient("victor").getHistory(scenario.documentId).readFreeze()).toBeNull();
-  await page.unroute(/\/freeze/);
+  storesMark = false;
   await acceptance.check();
   await clickButton(page, "Freeze");
   await editor.waitForStatus("Frozen for signing");

@@ -1,8 +1,7 @@
-import { Delta } from "@lattice-docs/client";
+import { Delta, LatticeClient } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { goOffline } from "../support/conflict-windows.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
-import type { User } from "../support/global-setup.js";
 import { test } from "../support/scenario.js";
 
 /** A gateway sends a snapshot to a copy that is over 100,000 entries behind. */
@@ -11,7 +10,7 @@ const MISSED_ENTRY_COUNT = 100_001;
 test(
   "typing continues at the caret after a reconnection that loads a snapshot",
   { timeout: 600_000 },
-  async ({ scenario }) => {
+  async ({ scenario, onTestFinished }) => {
     const network = new FaultyNetwork();
     const { editor, remote } = await scenario.start("Terms\nThe Seller delivers.\nEnd\n", { network });
     await editor.select("Terms\nThe Seller".length);
@@ -20,15 +19,15 @@ test(
     await goOffline(editor, network);
     const targetSeq = remote.seq + MISSED_ENTRY_COUNT;
     const edits = Array.from({ length: 8 }, (_, index) => new Delta().retain(1, { bold: index % 2 === 0 || null }));
-    const submitEdits = async (user: User) => {
-      const copy = await scenario
-        .createClient(user)
-        .openDocument(scenario.documentId, { presence: false, undoDepth: 0 });
+    // Each copy has its own user, because concurrent tests share the rate limits of the usual ones.
+    const submitEdits = async (index: number) => {
+      const token = scenario.cluster.createShortLivedToken(`writer-${index}`, 3600);
+      const client = new LatticeClient({ urls: scenario.cluster.gatewayUrls, token });
+      onTestFinished(() => client.close());
+      const copy = await client.openDocument(scenario.documentId, { presence: false, undoDepth: 0 });
       while (copy.seq < targetSeq) await Promise.all(edits.map((edit) => copy.submit(edit, { startsEntry: true })));
     };
-    await Promise.all(
-      (["bob", "carol", "operator"] as const).flatMap((user) => Array<User>(4).fill(user)).map(submitEdits),
-    );
+    await Promise.all(Array.from({ length: 12 }, (_, index) => submitEdits(index)));
     expect(await remote.submit(new Delta().insert("New "))).toBeGreaterThan(targetSeq);
     network.restore();
     await editor.waitForText(remote.getText());

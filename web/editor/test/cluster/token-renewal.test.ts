@@ -5,8 +5,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "@lattice-docs/client";
 import type { Page } from "playwright-core";
 import { expect, inject } from "vitest";
+import { blockRequests } from "../support/blocked-requests.js";
 import { EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
+import { disableStorageCheckTimeout } from "../support/gateway-check.js";
 import { test, type Scenario } from "../support/scenario.js";
 
 const MIN_LIFETIME_SECONDS = 12;
@@ -101,6 +103,7 @@ test("an expired link says that edits are waiting, and a new link saves and anno
     token: await expired.page.evaluate(() => (history.state as { token: string }).token),
   });
   await expired.page.close();
+  await disableStorageCheckTimeout(profile);
   const editor = new EditorWindow(await profile.newPage());
   await editor.load(url);
   await editor.page.getByText("Your unsaved changes stay in this browser").waitFor();
@@ -172,9 +175,9 @@ test("a new link that arrives too late for the open connection resumes on the ne
 test("a new link that arrives without a connection is taken once there is one", async ({ scenario }) => {
   const editor = await typeAcrossExpiry(scenario);
   const profile = editor.page.context();
-  await profile.route(/\/freeze/, (route) => route.abort());
+  const unblockRequests = await blockRequests(profile, /\/freeze/);
   await editor.page.goto(scenario.formatUrl());
   await editor.page.getByText("The new link was not accepted.").waitFor();
-  await profile.unroute(/\/freeze/);
+  unblockRequests();
   await expectResumption(scenario, editor);
 });

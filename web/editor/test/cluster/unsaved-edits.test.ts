@@ -1,9 +1,10 @@
 import { Delta } from "@lattice-docs/client";
 import type { BrowserContext } from "playwright-core";
 import { expect } from "vitest";
+import { blockRequests } from "../support/blocked-requests.js";
 import { POLL_OPTIONS, type EditorWindow } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
-import { disableGatewayCheckTimeout } from "../support/gateway-check.js";
+import { disableGatewayCheckTimeout, disableStorageCheckTimeout } from "../support/gateway-check.js";
 import { test, type Scenario } from "../support/scenario.js";
 
 const UNSAVED_STATUS = "Offline, changes not yet saved";
@@ -16,10 +17,11 @@ async function typeOfflineAndClose(editor: EditorWindow, network: FaultyNetwork,
   await editor.page.close();
 }
 
-/** Returns a profile whose pages wait for the first gateway, instead of treating it as down after 2 s. */
+/** Returns a profile whose pages wait for the first gateway and for their storage, instead of giving up after 2 s. */
 async function createProfileWithoutCheckTimeout(scenario: Scenario, network: FaultyNetwork): Promise<BrowserContext> {
   const profile = await scenario.createProfile({ network });
   await disableGatewayCheckTimeout(profile);
+  await disableStorageCheckTimeout(profile);
   return profile;
 }
 
@@ -66,11 +68,11 @@ test("the page opens on another gateway while the first is down, and returns for
   const profile = await createProfileWithoutCheckTimeout(scenario, network);
   const [firstUrl, secondUrl] = scenario.cluster.gatewayUrls;
   await scenario.createDocument("\n");
-  await profile.route(`${firstUrl!}/**`, (route) => route.abort());
+  const unblockRequests = await blockRequests(profile, `${firstUrl!}/**`);
   const editor = await scenario.openWindow({ profile, gatewayIndex: 1 });
   expect(new URL(editor.page.url()).origin).toBe(secondUrl);
   await typeOfflineAndClose(editor, network, "Indemnity");
-  await profile.unrouteAll();
+  unblockRequests();
   network.restore();
 
   await scenario.expectConvergence(await scenario.openWindow({ profile, gatewayIndex: 1 }), "Indemnity\n");
@@ -79,7 +81,8 @@ test("the page opens on another gateway while the first is down, and returns for
 test("the page stays on another gateway's origin if its storage does not say whether it holds edits", async ({
   scenario,
 }) => {
-  const profile = await createProfileWithoutCheckTimeout(scenario, new FaultyNetwork());
+  const profile = await scenario.createProfile({ network: new FaultyNetwork() });
+  await disableGatewayCheckTimeout(profile);
   await blockDatabase(scenario, profile, 1);
 
   const { editor } = await scenario.start("\n", { profile, gatewayIndex: 1 });

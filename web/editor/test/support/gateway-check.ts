@@ -9,3 +9,14 @@ export async function disableGatewayCheckTimeout(profile: BrowserContext): Promi
     });
   });
 }
+
+/** Makes the pages of `profile` wait until their storage says whether it holds edits, instead of giving up after 2 s. */
+export async function disableStorageCheckTimeout(profile: BrowserContext): Promise<void> {
+  await profile.addInitScript(() => {
+    // Only the timer of `hasStoredEdits` passes null to its callback.
+    window.setTimeout = new Proxy(window.setTimeout.bind(window), {
+      apply: (startTimer, _, parameters: Parameters<Window["setTimeout"]>) =>
+        parameters[2] === null ? 0 : startTimer(...parameters),
+    });
+  });
+}
