@@ -30,6 +30,7 @@ lint              2  90
 nginx             4  85
 release           4  80
 sdk               4 260
+upgrade           4 280
 web               2  90"
 readonly SUITE_TIMEOUT=30m
 # How Vitest, Surefire, node:test, the conformance test, the benchmarks, and the compilers name what has failed.
