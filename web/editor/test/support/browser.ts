@@ -13,6 +13,18 @@ const FIREFOX_PREFERENCES = {
   "network.proxy.type": 0,
 };
 
+/**
+ * Chromium would otherwise render its address bar's popups for every window, which takes more CPU time than most tests.
+ * It reads only the last --disable-features, so the others repeat Playwright's own.
+ */
+const DISABLED_CHROMIUM_FEATURES = [
+  ...["WebUIOmniboxPopup", "WebUIOmniboxAimPopup"],
+  ...["AvoidUnnecessaryBeforeUnloadCheckSync", "DestroyProfileOnBrowserClose", "DialMediaRouteProvider"],
+  ...["GlobalMediaControls", "HttpsUpgrades", "LensOverlay", "MediaRouter", "PaintHolding", "Translate"],
+  ...["ThirdPartyStoragePartitioning", "BlockOriginHeaderModificationOnRedirect", "AutoDeElevate", "AimEnabled"],
+  ...["AvoidCorsURLLoaderRestartOnRedirect", "OptimizationHints", "NetworkTimeServiceQuerying"],
+];
+
 function findExecutable(variableName: string, names: readonly string[]): string {
   const directories = (process.env.PATH ?? "").split(delimiter);
   const candidates = names.flatMap((name) => directories.map((directory) => join(directory, name)));
@@ -43,7 +55,8 @@ export function launchBrowser(downloadsPath?: string): Promise<Browser> {
     });
   }
   const executablePath = findExecutable("CHROMIUM_PATH", ["chromium", "chromium-browser", "google-chrome"]);
-  return chromium.launch({ executablePath, downloadsPath, args: ["--disable-gpu", "--disable-quic"] });
+  const args = ["--disable-gpu", "--disable-quic", `--disable-features=${DISABLED_CHROMIUM_FEATURES.join()}`];
+  return chromium.launch({ executablePath, downloadsPath, args });
 }
 
 export function formatEditorUrl(gatewayUrls: readonly string[], documentId: string, token: string): string {
