@@ -46,10 +46,10 @@ case $suite in
     npm --prefix web run lint:format
     npm --prefix web run lint:code
     ;;
-  web) npm --prefix web test --workspaces ;;
+  web) VITEST_MAX_WORKERS=$core_count npm --prefix web test --workspaces ;;
   editor-[1-3]) run_browser_tests chromium "${suite#*-}/3" ;;
   firefox-[1-4]) run_browser_tests firefox "${suite#*-}/4" ;;
-  sdk) npm --prefix web run test:cluster --workspace client ;;
+  sdk) VITEST_MAX_WORKERS=$(((core_count + 1) / 2)) npm --prefix web run test:cluster --workspace client ;;
   conformance)
     node --test conformance/dist/test/*.test.js
     "${conformance_test[@]}"
