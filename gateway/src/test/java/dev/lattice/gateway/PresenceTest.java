@@ -10,6 +10,7 @@ import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -104,6 +105,32 @@ class PresenceTest {
         assertThat(selectByType(relaying.first.messages, GatewayMessage.Presence.class).stream()
                         .flatMap(message -> message.participants().stream()))
                 .containsExactly(latest, departure);
+    }
+
+    @Test
+    void reportsNoDepartureOfConnectionThatItsClientHasReplaced() {
+        List<FakeConnection> connections = IntStream.range(0, 3)
+                .mapToObj(index -> fixture.openWithChoice(DOCUMENT, 0, GatewayChoice.UNSTATED))
+                .toList();
+        connections.forEach(connection -> connection.sendToGateway(new ClientMessage.SetPresence(1, 0, 0)));
+
+        List<Long> departureCounts = List.of(0, 2, 1).stream()
+                .map(index -> {
+                    connections.get(index).disconnect();
+                    fixture.runMillis(200);
+                    return countDepartures();
+                })
+                .toList();
+
+        assertThat(departureCounts).containsExactly(0L, 1L, 2L);
+    }
+
+    private long countDepartures() {
+        return selectByType(fixture.first.messages, GatewayMessage.PresenceChanges.class).stream()
+                .flatMap(message -> message.participants().stream())
+                .filter(encoded ->
+                        !Participant.readFrom(new ByteReader(encoded)).present())
+                .count();
     }
 
     private void publishChange() {

@@ -591,6 +591,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     }
 
     private void publishSelection(ClientMessage.SetPresence selection) {
+        if (participant == null) {
+            Objects.requireNonNull(stream)
+                    .getPresence()
+                    .addConnection(connectionId, new Participant.Key(getUser(), clientId));
+        }
         participant = new Participant(
                 getGrant().user(),
                 clientId,

@@ -8,7 +8,10 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,10 @@ final class StreamPresence extends TimerWheel.Task {
     private final DocumentStream stream;
     private final PresenceBuffer ownerChanges = new PresenceBuffer();
     private final PresenceBuffer readerChanges = new PresenceBuffer();
+
+    /** The open connections that have reported a selection. A client has several while it changes its connection. */
+    private final Map<Participant.Key, List<Long>> connectionIds = new HashMap<>(2);
+
     private OwnerMessage.@Nullable PresenceList unsentList;
     private boolean usesList;
     private boolean awaitsFlush;
@@ -62,6 +69,11 @@ final class StreamPresence extends TimerWheel.Task {
         scheduleRequest(BATCH_NANOS);
     }
 
+    /** Call before a connection's first report. */
+    void addConnection(long connectionId, Participant.Key key) {
+        connectionIds.computeIfAbsent(key, unused -> new ArrayList<>(1)).add(connectionId);
+    }
+
     void updateParticipant(Participant participant) {
         byte[] encoded = participant.toBytes();
         ownerChanges.addParticipant(encoded);
@@ -74,10 +86,12 @@ final class StreamPresence extends TimerWheel.Task {
 
     /** Reports a departure, unless the client has a later connection. Only an owner's list knows those elsewhere. */
     void removeParticipant(long connectionId, Participant participant, boolean wasAskedToMove) {
-        boolean hasLaterConnection = stream.streamOpenSessions()
-                .filter(session -> session.getConnectionId() > connectionId)
-                .map(ClientSession::getParticipant)
-                .anyMatch(other -> other != null && other.getKey().equals(participant.getKey()));
+        List<Long> otherIds = Objects.requireNonNull(connectionIds.get(participant.getKey()));
+        otherIds.remove(Long.valueOf(connectionId));
+        if (otherIds.isEmpty()) {
+            connectionIds.remove(participant.getKey());
+        }
+        boolean hasLaterConnection = otherIds.stream().anyMatch(otherId -> otherId > connectionId);
         if (!hasLaterConnection && (usesList || !wasAskedToMove)) {
             updateParticipant(participant.createDeparture());
         }
