@@ -213,6 +213,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [long-round-trip-never-opens](long-round-trip-never-opens.md) | at a round trip of 8 s, only the first key was saved |
 | [lost-format-marks-boilerplate](lost-format-marks-boilerplate.md) | a new clause was marked because it began like a deleted struck one |
 | [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
+| [lost-step-of-move](lost-step-of-move.md) | one lost coordinator write around a move still let two histories serve |
 | [manifest-has-request-ids](manifest-has-request-ids.md) | 0.3.0 could not restore a level 3 backup that had a revocation |
 | [many-shards-collapse](many-shards-collapse.md) | a cluster with 8,192 shards collapsed without a fault |
 | [mark-stays-after-restore](mark-stays-after-restore.md) | correct text stayed marked after a restore |

@@ -2,9 +2,9 @@
 
 **Found by** a model tester, with real processes. While a cell was added and cut off from the old one, 17, 9 and 14 of 256 shards were unserved until the cut ended. Nothing was lost. Release 0.3.0 passes.
 
-**Cause.** The fix of [storage-6](storage-6.md). A takeover cannot fence both majorities, and `Claim.mayMoveFinish` then forbids aborting the move without the next replicas' votes.
+**Cause.** The fix of [storage-6](storage-6.md). A takeover cannot fence both majorities, and a claim cannot abort the move without the next replicas' votes.
 
-**Fix.** The owner of a joint record claims it without a pre-vote once its role has ended, unless it has tried to finish the move. Its takeover ends as soon as no joint quorum is reachable.
+**Fix.** The owner that started the move aborts it without a pre-vote once its role has ended, unless it has tried to finish the move. Its takeover ends as soon as no joint quorum is reachable.
 
 **Why that is safe.**
 

@@ -22,7 +22,7 @@ In that run they must elect a leader, or one failed machine would end all failov
 **The first conclusion, that edits are then lost too, was wrong.** The replicas' promises record every epoch that has served. The loss needed a lost move, and two former replicas that had missed its end and served their old log. Three rules prevent that:
 
 - A replica that has promised an epoch beyond the record supports no claim. A majority promised the move's joint epoch, so no record from before it can be claimed. This replaces a rule that continued with the replicas of the highest promise, which could be the joint one.
-- A claim of the joint record aborts the move. It needs the votes of so many next replicas that the rest are no majority. They promise the finishing epoch to nobody (`MoveAbort`), so that epoch has not served and never will. Merely asking them left a race with a paused new owner.
+- A claim of the joint record aborted the move, [which was still unsafe](lost-step-of-move.md). It needed the votes of so many next replicas that the rest are no majority. They promised the finishing epoch to nobody, so that epoch has not served and never will. Merely asking them left a race with a paused new owner.
 - An owner that has tried to store the finishing record never aborts the move itself.
 
 A shard whose record was lost is therefore served by its true replicas, or not at all. `force-recover` then finds the newest log ([operator-4](operator-4.md)).

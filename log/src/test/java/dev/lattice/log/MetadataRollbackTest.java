@@ -172,23 +172,6 @@ class MetadataRollbackTest {
     }
 
     @Test
-    void nextReplicaWithEmptyDiskRenewsItsPromiseNotToFinishMove() {
-        nodes.forEach(TestNode::kill);
-        cluster.getCoordinator()
-                .putRecord(
-                        MetadataTable.SHARDS,
-                        "0",
-                        new ShardRecord(0, 2, "node-0", oldRecord.replicas(), LogCluster.listNodeIds(newNodes), 0));
-        TestNode next = newNodes.get(0);
-
-        next.eraseDisk();
-        next.start();
-        cluster.waitUntil("the start", next::isActive);
-
-        assertThat(next.readDisk().replicas().get(0).state().promisedEpoch()).isEqualTo(3);
-    }
-
-    @Test
     void suspendedRecordIsNotClaimedByQuorumThatMissedItsRemoval() {
         nodes.get(0).stopAndWait();
         moveShard(nodes.subList(1, 4));

@@ -189,7 +189,6 @@ public final class Registration {
             ShardRecord record = versioned.value();
             // No earlier start can have promised more than these epochs, whatever the disk has forgotten.
             replica.promiseEpoch(record.epoch(), record.owner());
-            MoveAbort.promiseAbort(record, environment.nodeId(), replica);
             // At epoch 0 nothing was ever promised or acknowledged, so an empty replica is complete.
             if (replica.getState().promisedEpoch() == 0
                     && !replica.getState().needsCopy()

@@ -1,15 +1,12 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.NodeContext;
-import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Acquires a shard that is claimable: a pre-vote, then a compare-and-set. The pre-vote applies the same test as
@@ -25,9 +22,6 @@ final class Claim {
     private final int shard;
     private final ReplicaAnswers votes = new ReplicaAnswers();
 
-    /** The voters that have granted, including the next replicas of a move. */
-    private final Set<String> supporterIds = new HashSet<>();
-
     private long nextAttemptNanos = NOT_SCHEDULED;
     private int attemptCount;
     private long firstAttemptNanos;
@@ -42,7 +36,6 @@ final class Claim {
 
     void reset() {
         votes.clear();
-        supporterIds.clear();
         nextAttemptNanos = NOT_SCHEDULED;
         attemptCount = 0;
     }
@@ -88,15 +81,13 @@ final class Claim {
             return;
         }
         // If the coordinators have lost a record, the shard may have moved away under it.
-        if (vote.granted() && !MoveAbort.hasSeenLaterRecord(vote.summary().state(), getRecord())) {
-            supporterIds.add(voterId);
-            if (getRecord().replicas().contains(voterId)) {
+        if (vote.granted() && !ClaimRules.hasSeenOtherRecord(vote.summary().state(), getRecord())) {
+            if (Quorum.isMember(getRecord(), voterId)) {
                 votes.addAnswer(voterId, vote.summary());
             }
             claimIfSupported();
             return;
         }
-        supporterIds.remove(voterId);
         votes.removeAnswer(voterId);
         lastRefusalNanos = services.getNanos();
         // The voter would be the better owner, but may be unable to reach the coordinators.
@@ -111,21 +102,13 @@ final class Claim {
         }
         votes.addAnswer(context.getNodeId(), ReplicaSummary.createAnswer(replica));
         ShardRecord record = getRecord();
-        // A claim aborts any membership change, because every entry of a joint epoch is on a majority of the replicas.
-        ShardRecord claimed = MoveAbort.createClaimedRecord(record, context.getNodeId());
-        if (MoveAbort.hasSeenLaterRecord(replica.getState(), record)
-                || mayMoveFinish(record)
+        ShardRecord claimed = ClaimRules.createClaimedRecord(record, context.getNodeId());
+        if (ClaimRules.hasSeenOtherRecord(replica.getState(), record)
                 || !votes.isSufficient(claimed, services.network().getWitness().getWitnessedCommit(claimed))) {
             return;
         }
         votes.clear();
-        MoveAbort.promiseAbort(record, context.getNodeId(), replica);
         services.directory().changeRecord(claimed);
-    }
-
-    private boolean mayMoveFinish(ShardRecord record) {
-        return Quorum.isMajority(
-                record.nextReplicas(), nodeId -> !context.isLocalNode(nodeId) && !supporterIds.contains(nodeId));
     }
 
     private boolean canClaim() {

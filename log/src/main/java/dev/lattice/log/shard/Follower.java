@@ -1,6 +1,5 @@
 package dev.lattice.log.shard;
 
-import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.ReplicaSummary;
@@ -57,12 +56,7 @@ final class Follower {
                 vacant && behind,
                 ReplicaSummary.createAnswer(replica),
                 replica.isDamageTolerated());
-        if (granted && !record.nextReplicas().isEmpty() && record.replicas().contains(link.getNodeId())) {
-            MoveAbort.promiseAbort(record, services.context().getNodeId(), replica);
-            link.sendAfterSync(vote);
-        } else {
-            link.sendResponse(vote);
-        }
+        link.sendResponse(vote);
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ final class Reconfiguration {
 
     /** The owner in the record that finishes the move, once its write was attempted. */
     private String finalOwner = "";
+
+    private boolean mayHaveCancelledMove;
+    private @Nullable ShardRecord startedMove;
 
     Reconfiguration(ShardServices services, Ownership ownership, ShardRecord record) {
         this.services = services;
@@ -74,6 +78,12 @@ final class Reconfiguration {
         return !finalOwner.isEmpty();
     }
 
+    /** Returns the latest joint record whose write was attempted. */
+    @Nullable
+    ShardRecord getStartedMove() {
+        return startedMove;
+    }
+
     private void handOverShard() {
         String successor = chooseSuccessor(record.replicas());
         if (!successor.isEmpty() && services.scheduler().tryAcquireHandover(ownership.getEntriesPerSecond())) {
@@ -101,7 +111,7 @@ final class Reconfiguration {
         if (!ready || !Quorum.isMajority(nextReplicas, ownership::canAcknowledge) || !tryAcquireChange()) {
             return false;
         }
-        changeRecord(context.getNodeId(), record.replicas(), nextReplicas);
+        startedMove = changeRecord(context.getNodeId(), record.replicas(), nextReplicas);
         return true;
     }
 
@@ -110,14 +120,15 @@ final class Reconfiguration {
         List<String> nextReplicas = record.nextReplicas();
         String owner = nextReplicas.contains(context.getNodeId()) ? context.getNodeId() : chooseSuccessor(nextReplicas);
         ShardPlan plan = services.directory().getPlan(record.shard());
-        boolean cancelled = plan != null && !differsFromReplicas(plan);
+        boolean cancelled = mayHaveCancelledMove || (plan != null && !differsFromReplicas(plan));
         if (finalOwner.isEmpty() && !cancelled && ownership.hasQuorum()) {
             finalOwner = owner;
         }
-        // An attempt without an outcome may have taken effect, even if the coordinators have lost it since.
+        // Either choice is final: an attempt without an outcome may have taken effect, and have been lost since.
         if (!finalOwner.isEmpty()) {
             changeRecord(finalOwner, nextReplicas, List.of());
         } else if (cancelled || !context.isWithinLeaseTimeout(startNanos)) {
+            mayHaveCancelledMove = true;
             changeRecord(context.getNodeId(), record.replicas(), List.of());
         }
     }
@@ -149,10 +160,11 @@ final class Reconfiguration {
                 needsWarmNode ? warmCandidates : candidates);
     }
 
-    private void changeRecord(String owner, List<String> replicas, List<String> nextReplicas) {
+    private ShardRecord changeRecord(String owner, List<String> replicas, List<String> nextReplicas) {
         var newRecord = new ShardRecord(
                 record.shard(), record.epoch() + 1, owner, replicas, nextReplicas, record.recoveryEpoch());
         LOGGER.debug("Changing record={} to newRecord={}", record, newRecord);
         services.directory().changeRecord(newRecord);
+        return newRecord;
     }
 }

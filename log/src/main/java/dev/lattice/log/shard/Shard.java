@@ -1,7 +1,6 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.LogCounter;
-import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.transport.InboundLink;
@@ -39,8 +38,11 @@ final class Shard {
     private @Nullable OwnerRole owner;
     private ShardRecord handledRecord;
 
-    /** Whether this process began the current joint epoch as its owner, and ended no role that tried to finish the move. */
+    /** Whether this process started the current move, and ended no role that tried to finish the move. */
     private boolean moveAbortable;
+
+    /** The joint record that the latest ownership has tried to store. */
+    private @Nullable ShardRecord startedMove;
 
     Shard(ShardServices services, Replica replica) {
         this.services = services;
@@ -95,9 +97,11 @@ final class Shard {
         if (!Quorum.isMember(record, services.context().getNodeId())) {
             return removal.review();
         }
-        if (moveAbortable && !services.directory().isChanging(shard)) {
+        if (moveAbortable
+                && !services.directory().isChanging(shard)
+                && !ClaimRules.hasSeenOtherRecord(replica.getState(), record)) {
             // Only the owner finishes a move, so it needs no votes of the next replicas, which may be unreachable.
-            services.directory().changeRecord(MoveAbort.createClaimedRecord(record, record.owner()));
+            services.directory().changeRecord(ClaimRules.createAbortRecord(record));
         }
         if (!services.isClaimable(shard, services.context().getNodeId())) {
             claim.reset();
@@ -126,9 +130,7 @@ final class Shard {
         ShardRecord record = getRecord();
         ShardRecord previous = handledRecord;
         handledRecord = record;
-        moveAbortable = !record.nextReplicas().isEmpty()
-                && services.context().isLocalNode(record.owner())
-                && replica.getState().promisedEpoch() < record.epoch();
+        moveAbortable = record.equals(startedMove) && replica.getState().promisedEpoch() < record.epoch();
         if (record.permitsForcedTakeover()
                 && Quorum.isMember(record, services.context().getNodeId())) {
             replica.acceptDamagedState();
@@ -202,6 +204,7 @@ final class Shard {
         if (owner != null) {
             Ownership ownership = owner.ownership();
             moveAbortable &= !owner.reconfiguration().mayHaveFinishedMove();
+            startedMove = owner.reconfiguration().getStartedMove();
             owner = null;
             ownership.stop();
         }

@@ -12,7 +12,6 @@ import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +202,7 @@ final class Takeover {
             long recoveryEpoch = record.permitsForcedTakeover() ? epoch : record.recoveryEpoch();
             services.directory()
                     .changeRecord(new ShardRecord(
-                            record.shard(), epoch, successor, record.replicas(), List.of(), recoveryEpoch));
+                            record.shard(), epoch, successor, record.replicas(), record.nextReplicas(), recoveryEpoch));
         }
     }
 
