@@ -1,0 +1,76 @@
+#!/usr/bin/env bash
+# Checks instances of log.pml with Spin, one per core, and prints a line for each.
+#   model/check.sh            the small instances, which CI runs
+#   model/check.sh --all      also the large ones, which take up to an hour and 30 GB
+#   model/check.sh NAME       one instance, with the schedule that breaks the invariant if it has one
+set -euo pipefail
+script_path=$(readlink -f "${BASH_SOURCE[0]}")
+model_directory=$(dirname "$script_path")
+
+readonly FAILOVER="MAX_RECORD_COUNT=3 MAX_EDIT_COUNT=2"
+readonly RESUME="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=2 MAX_EDIT_COUNT=2"
+readonly RESUME_TWICE="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=3 MAX_EDIT_COUNT=1"
+readonly MOVE="NODE_COUNT=5 MOVE_TARGET=28 MAX_EDIT_COUNT=0"
+readonly LOSS="$MOVE COORDINATOR_ROLLBACK"
+readonly LOST_END="$LOSS MAX_RECORD_COUNT=5 CLAIMANTS=9 SUCCESSORS=0 RESTORED_RECORDS=2 OWNER_ABORTS=false"
+
+# An instance's name, its size, whether the invariant is expected to hold, and its definitions.
+readonly INSTANCE_TABLE="\
+failover                 small holds $FAILOVER
+resume                   small holds $RESUME
+move                     small holds $MOVE MAX_RECORD_COUNT=4
+lost-writes              small holds $LOSS MAX_RECORD_COUNT=4
+lost-end-of-move         small holds $LOST_END
+no-promise               small fails $FAILOVER NO_PROMISE
+no-epoch-start           small fails MAX_RECORD_COUNT=4 MAX_EDIT_COUNT=1 NO_EPOCH_START
+no-joint-quorum          small fails $MOVE MAX_RECORD_COUNT=4 NO_JOINT_QUORUM
+no-witness               small fails $RESUME NO_WITNESS
+no-witness-read          small fails $RESUME NO_WITNESS_READ
+no-watch-barrier         small fails $RESUME NO_WATCH_BARRIER
+no-own-report            small fails $RESUME NO_OWN_REPORT
+no-fork-check            small fails $RESUME NO_FORK_CHECK
+no-epoch-start-fork      small fails $RESUME_TWICE NO_EPOCH_START_FORK_CHECK
+no-owner-rollback-check  small fails $RESUME NO_OWNER_ROLLBACK_CHECK
+no-value-comparison      small fails $LOST_END NO_VALUE_COMPARISON
+no-later-record-check    small fails $LOSS MAX_RECORD_COUNT=4 NO_LATER_RECORD_CHECK
+no-abort-promise         small fails $LOSS MAX_RECORD_COUNT=4 NO_ABORT_PROMISE
+no-abort-votes           small fails $LOSS MAX_RECORD_COUNT=4 NO_ABORT_VOTES
+no-final-attempt-check   small fails $LOSS MAX_RECORD_COUNT=4 NO_FINAL_ATTEMPT_CHECK
+no-record-confirmation   small fails $LOSS MAX_RECORD_COUNT=4 NO_RECORD_CONFIRMATION
+both-rollbacks           small fails $RESUME COORDINATOR_ROLLBACK
+resume-and-two-owners    large holds $RESUME_TWICE"
+
+check_instance() {
+  local name size expected definitions actual=holds options
+  read -r name size expected definitions < <(grep "^$1 " <<<"$INSTANCE_TABLE") || {
+    echo "model/check.sh: there is no instance with name=$1" >&2
+    exit 2
+  }
+  read -r -a options <<<"-D${definitions// / -D}"
+  work_directory=$(mktemp -d)
+  trap 'rm -rf "$work_directory"' EXIT
+  cd "$work_directory"
+  cp "$model_directory/log.pml" .
+  spin -a "${options[@]}" log.pml
+  gcc -O1 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -DMEMLIM=30000 -o verifier pan.c
+  ./verifier -E -n -m10000 >result.txt
+  if grep -q 'assertion violated (' result.txt; then
+    actual=fails
+  elif ! grep -q 'errors: 0' result.txt || grep -qE 'Search not completed|too small' result.txt; then
+    actual=incomplete
+  fi
+  if [[ $actual == fails && ($2 == schedule || $expected == holds) ]]; then
+    spin -t -T "${options[@]}" log.pml | grep -E '^(node|record|the) '
+  fi
+  [[ $actual == "$expected" ]] || printf 'FAILED, expected=%s: ' "$expected"
+  echo "$name ($size): the invariant $actual after $(awk '/states, stored/ { print $1 }' result.txt) states in $SECONDS s"
+  [[ $actual == "$expected" ]]
+}
+
+case ${1:-} in
+  "" | --all)
+    awk -v all="${1:-}" 'all || $2 == "small" { print $1 }' <<<"$INSTANCE_TABLE" |
+      xargs -P "$(nproc)" -I {} "$script_path" {} summary
+    ;;
+  *) check_instance "$1" "${2:-schedule}" ;;
+esac
