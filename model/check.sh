@@ -1,44 +1,53 @@
 #!/usr/bin/env bash
 # Checks instances of log.pml with Spin, one per core, and prints a line for each.
 #   model/check.sh            the small instances, which CI runs
-#   model/check.sh --all      also the large ones, which take up to an hour and 30 GB
+#   model/check.sh --all      also the large ones, which take up to an hour and 30 GB each
 #   model/check.sh NAME       one instance, with the schedule that breaks the invariant if it has one
 set -euo pipefail
 script_path=$(readlink -f "${BASH_SOURCE[0]}")
 model_directory=$(dirname "$script_path")
 
-readonly FAILOVER="MAX_RECORD_COUNT=3 MAX_EDIT_COUNT=2"
+readonly FAILOVER="MAX_RECORD_COUNT=4 MAX_EDIT_COUNT=1"
 readonly RESUME="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=2 MAX_EDIT_COUNT=2"
-readonly RESUME_TWICE="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=3 MAX_EDIT_COUNT=1"
+readonly LONG_RESUME="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=3 MAX_EDIT_COUNT=1"
 readonly MOVE="NODE_COUNT=5 MOVE_TARGET=28 MAX_EDIT_COUNT=0"
 readonly LOSS="$MOVE COORDINATOR_ROLLBACK"
-readonly LOST_END="$LOSS MAX_RECORD_COUNT=5 CLAIMANTS=9 SUCCESSORS=0 RESTORED_RECORDS=2 OWNER_ABORTS=false"
+readonly LOST_START="$LOSS CLAIMANTS=2 SUCCESSORS=0 RESTORED_RECORDS=1"
+readonly LOST_CANCEL="$LOSS CLAIMANTS=2 SUCCESSORS=0 RESTORED_RECORDS=2"
+readonly LOST_END="$LOSS CLAIMANTS=9 SUCCESSORS=0 RESTORED_RECORDS=2"
 
 # An instance's name, its size, whether the invariant is expected to hold, and its definitions.
 readonly INSTANCE_TABLE="\
-failover                 small holds $FAILOVER
-resume                   small holds $RESUME
-move                     small holds $MOVE MAX_RECORD_COUNT=4
-lost-writes              small holds $LOSS MAX_RECORD_COUNT=4
-lost-end-of-move         small holds $LOST_END
-no-promise               small fails $FAILOVER NO_PROMISE
-no-epoch-start           small fails MAX_RECORD_COUNT=4 MAX_EDIT_COUNT=1 NO_EPOCH_START
-no-joint-quorum          small fails $MOVE MAX_RECORD_COUNT=4 NO_JOINT_QUORUM
-no-witness               small fails $RESUME NO_WITNESS
-no-witness-read          small fails $RESUME NO_WITNESS_READ
-no-watch-barrier         small fails $RESUME NO_WATCH_BARRIER
-no-own-report            small fails $RESUME NO_OWN_REPORT
-no-fork-check            small fails $RESUME NO_FORK_CHECK
-no-epoch-start-fork      small fails $RESUME_TWICE NO_EPOCH_START_FORK_CHECK
-no-owner-rollback-check  small fails $RESUME NO_OWNER_ROLLBACK_CHECK
-no-value-comparison      small fails $LOST_END NO_VALUE_COMPARISON
-no-later-record-check    small fails $LOSS MAX_RECORD_COUNT=4 NO_LATER_RECORD_CHECK
-no-abort-promise         small fails $LOSS MAX_RECORD_COUNT=4 NO_ABORT_PROMISE
-no-abort-votes           small fails $LOSS MAX_RECORD_COUNT=4 NO_ABORT_VOTES
-no-final-attempt-check   small fails $LOSS MAX_RECORD_COUNT=4 NO_FINAL_ATTEMPT_CHECK
-no-record-confirmation   small fails $LOSS MAX_RECORD_COUNT=4 NO_RECORD_CONFIRMATION
-both-rollbacks           small fails $RESUME COORDINATOR_ROLLBACK
-resume-and-two-owners    large holds $RESUME_TWICE"
+failover                small holds $FAILOVER
+resume                  small holds $RESUME
+move                    small holds $MOVE MAX_RECORD_COUNT=4
+lost-writes             small holds $LOSS MAX_RECORD_COUNT=4
+lost-start-of-move      small holds $LOST_START MAX_RECORD_COUNT=5
+lost-end-of-move        small holds $LOST_END MAX_RECORD_COUNT=5
+lost-cancel             small holds $LOST_CANCEL MAX_RECORD_COUNT=5
+no-promise              small fails $FAILOVER NO_PROMISE
+no-epoch-start          small fails $FAILOVER NO_EPOCH_START
+no-joint-quorum         small fails $MOVE MAX_RECORD_COUNT=4 NO_JOINT_QUORUM
+no-witness              small fails $RESUME NO_WITNESS
+no-witness-read         small fails $RESUME NO_WITNESS_READ
+no-watch-barrier        small fails $RESUME NO_WATCH_BARRIER
+no-own-report           small fails $RESUME NO_OWN_REPORT
+no-fork-check           small fails $RESUME NO_FORK_CHECK
+no-epoch-start-fork     small fails $LONG_RESUME NO_EPOCH_START_FORK_CHECK
+no-owner-rollback-check small fails $RESUME NO_OWNER_ROLLBACK_CHECK
+no-value-comparison     small fails $LOST_CANCEL MAX_RECORD_COUNT=7 NO_VALUE_COMPARISON
+no-later-record-check   small fails $LOST_START MAX_RECORD_COUNT=5 NO_LATER_RECORD_CHECK
+no-other-owner-check    small fails $LOST_START MAX_RECORD_COUNT=5 NO_OTHER_OWNER_CHECK
+no-joint-claim          small fails $LOSS MAX_RECORD_COUNT=4 NO_JOINT_CLAIM
+no-final-attempt-check  small fails $LOSS MAX_RECORD_COUNT=4 NO_FINAL_ATTEMPT_CHECK
+no-cancel-attempt-check small fails $LOST_CANCEL MAX_RECORD_COUNT=5 NO_CANCEL_ATTEMPT_CHECK
+no-record-confirmation  small fails $LOST_START MAX_RECORD_COUNT=5 NO_RECORD_CONFIRMATION
+both-rollbacks          small fails $RESUME COORDINATOR_ROLLBACK
+long-resume             large holds $LONG_RESUME
+long-lost-writes        large holds $LOSS MAX_RECORD_COUNT=5
+long-lost-start-of-move large holds $LOST_START MAX_RECORD_COUNT=6
+long-lost-cancel        large holds $LOST_CANCEL MAX_RECORD_COUNT=7
+long-lost-end-of-move   large holds $LOST_END MAX_RECORD_COUNT=6"
 
 check_instance() {
   local name size expected definitions actual=holds options

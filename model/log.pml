@@ -21,10 +21,6 @@
 #ifndef SUCCESSORS
 #define SUCCESSORS 63
 #endif
-/* Whether the owner of a move may cancel or abort it without votes. */
-#ifndef OWNER_ABORTS
-#define OWNER_ABORTS true
-#endif
 /* The records to which the coordinators may return. */
 #ifndef RESTORED_RECORDS
 #define RESTORED_RECORDS 255
@@ -57,7 +53,7 @@
 typedef Entry {
   byte epoch;
   byte index;
-  byte owner;
+  byte record;
   bool isEdit;
   short prefix; /* The entries of the log that ends here. */
   short forks   /* The other entries with this epoch and index. */
@@ -72,16 +68,16 @@ typedef Record {
   byte witnessedAtCreation;
   byte supporters; /* The nodes that have granted a pre-vote for it. */
   byte finalOwner; /* The owner of the record that finishes its move, once that write was attempted. */
-  bool isAbortable /* Its owner has seen it before any later record. */
+  bool isCancelled; /* Its owner has attempted the write that cancels its move. */
+  bool startsMove  /* Its owner has stored it while it served the record before. */
 }
 
 mtype = { FOLLOWER, TAKEOVER, OWNER };
 
 typedef Node {
   byte promisedEpoch;
-  byte promisedOwner; /* NONE if the epoch is promised to nobody. */
+  byte promisedOwner;
   byte log;
-  byte begunRecords;
   mtype role;
   byte record;
   bool isServing;
@@ -146,12 +142,13 @@ hidden byte first, second, nodeSet, candidates, forkCount, highest, isAllowed;
 #define ACCEPTS_OWNER(id) CAN_PROMISE(id, OWN_RECORD.epoch, node)
 #endif
 
-/* MoveAbort.hasSeenLaterRecord */
-#ifdef NO_LATER_RECORD_CHECK
+/* A promise beyond the record, or of its epoch to another owner, shows that the coordinators have lost a record. */
+#if defined(NO_LATER_RECORD_CHECK)
 #define CAN_SUPPORT(id, recordId) true
+#elif defined(NO_OTHER_OWNER_CHECK)
+#define CAN_SUPPORT(id, recordId) (nodes[id].promisedEpoch <= records[recordId].epoch)
 #else
-#define CAN_SUPPORT(id, recordId) \
-  (nodes[id].promisedEpoch <= records[recordId].epoch + (nodes[id].promisedOwner == NONE -> 1 : 0))
+#define CAN_SUPPORT(id, recordId) CAN_PROMISE(id, records[recordId].epoch, records[recordId].owner)
 #endif
 
 /* ---------------------------------------------------------------- Coordinators */
@@ -172,10 +169,10 @@ hidden byte first, second, nodeSet, candidates, forkCount, highest, isAllowed;
 #define CAN_REPLACE(id) (HAS_SPARE_RECORD && HAS_CURRENT_VALUE(id))
 #endif
 
-/* A promise only rises, so a node that could ever support a record does so at once. Next replicas use grantAbort. */
+/* A promise only rises, so a node that could ever support a record does so at once. */
 inline addSupporter(id, recordId) {
   if
-  :: HAS(records[recordId].replicas & ~records[recordId].nextReplicas, id) && CAN_SUPPORT(id, recordId) ->
+  :: HAS(MEMBERS(recordId), id) && CAN_SUPPORT(id, recordId) ->
      records[recordId].supporters = records[recordId].supporters | BIT(id)
   :: else
   fi
@@ -238,7 +235,7 @@ inline appendEntry(isNewEdit) {
   highest = entryCount;
   for (first : 0 .. entryCount - 1) {
     if
-    :: !isNewEdit && !entries[first].isEdit && entries[first].owner == node && entries[first].epoch == OWN_RECORD.epoch &&
+    :: !isNewEdit && !entries[first].isEdit && entries[first].record == SELF.record &&
        entries[first].prefix == (entries[SELF.log].prefix | BIT(first)) && first != SELF.log -> highest = first
     :: else
     fi
@@ -247,7 +244,7 @@ inline appendEntry(isNewEdit) {
   :: highest == entryCount ->
      entries[highest].epoch = OWN_RECORD.epoch;
      entries[highest].index = entries[SELF.log].index + 1;
-     entries[highest].owner = node;
+     entries[highest].record = SELF.record;
      entries[highest].isEdit = isNewEdit;
      entries[highest].prefix = entries[SELF.log].prefix | BIT(highest);
      for (first : 0 .. entryCount - 1) {
@@ -268,31 +265,19 @@ inline appendEntry(isNewEdit) {
 
 /* ---------------------------------------------------------------- Claim */
 
-/* Follower.handlePreVote at a next replica of record `choice`. */
-inline grantAbort() {
-  d_step {
-    HAS(records[choice].nextReplicas & ~records[choice].supporters, node) && CAN_SUPPORT(node, choice);
-    records[choice].supporters = records[choice].supporters | BIT(node);
-#ifndef NO_ABORT_PROMISE
-    promiseEpoch(node, records[choice].epoch + 1, NONE);
-#endif
-    printf("node %d supports the abort of record %d\n", node, choice)
-  }
-}
-
-#ifdef NO_ABORT_VOTES
-#define MAY_FINISH(id) false
-#else
-#define MAY_FINISH(id) IS_MAJORITY(~records[id].supporters, records[id].nextReplicas)
-#endif
+#define CLAIMED_EPOCH(id) (records[id].epoch + (IS_JOINT(id) -> 2 : 1))
 
 /* Claim.claimIfSupported. Any node may know any record that was ever stored, because peers pass records on. */
 inline claimRecord() {
   d_step {
     CAN_REPLACE(choice) && HAS(records[choice].replicas & records[choice].supporters & CLAIMANTS, node) &&
-    IS_MAJORITY(records[choice].supporters, records[choice].replicas) && !MAY_FINISH(choice);
+    IS_QUORUM(records[choice].supporters, choice) && (SELF.promisedOwner != node || SELF.promisedEpoch <= records[choice].epoch);
     printf("node %d claims record %d\n", node, choice);
-    storeRecord(records[choice].epoch + (IS_JOINT(choice) -> 2 : 1), node, records[choice].replicas, 0)
+#ifdef NO_JOINT_CLAIM
+    storeRecord(CLAIMED_EPOCH(choice), node, records[choice].replicas, 0)
+#else
+    storeRecord(CLAIMED_EPOCH(choice), node, records[choice].replicas, records[choice].nextReplicas)
+#endif
   }
 }
 
@@ -301,16 +286,13 @@ inline claimRecord() {
 /* Shard.handleRecordChange */
 inline beginTakeover() {
   d_step {
-    records[choice].owner == node && !HAS(SELF.begunRecords, choice) &&
-    CAN_PROMISE(node, records[choice].epoch, node) && (SELF.role == FOLLOWER || OWN_RECORD.epoch < records[choice].epoch);
-    records[choice].isAbortable = IS_JOINT(choice) && SELF.promisedEpoch < records[choice].epoch;
+    records[choice].owner == node && SELF.promisedEpoch < records[choice].epoch;
     promiseEpoch(node, records[choice].epoch, node);
-    SELF.begunRecords = SELF.begunRecords | BIT(choice);
     SELF.role = TAKEOVER;
     SELF.record = choice;
 #ifdef COORDINATOR_ROLLBACK
-    /* The record that the node knew before may be any that was ever stored. */
-    for (first : 0 .. recordCount - 1) {
+    /* Of the records of its log's epoch, the node knows that of its entries or, after a restart, a later one. */
+    for (first : entries[SELF.log].record .. recordCount - 1) {
       SELF.followsServedRecord = SELF.followsServedRecord ||
         (records[first].epoch + 1 == OWN_RECORD.epoch && records[first].epoch == entries[SELF.log].epoch &&
          !IS_JOINT(first) && records[first].replicas == OWN_RECORD.replicas)
@@ -344,7 +326,7 @@ inline fencePeer() {
 inline restartNode() {
   printf("node %d notices its rollback\n", node);
   resignRole(node);
-  SELF.begunRecords = BIT(recordCount) - 1;
+  promiseEpoch(node, records[currentRecord].epoch, records[currentRecord].owner);
   exposedNode = NONE
 }
 
@@ -447,7 +429,7 @@ inline yieldTakeover() {
       :: isAllowed && highest != SELF.log && SELF.answers[second] == highest && HAS(OWN_RECORD.replicas & SUCCESSORS, second) ->
          isAllowed = false;
          printf("node %d yields its takeover\n", node);
-         storeRecord(OWN_RECORD.epoch + 1, second, OWN_RECORD.replicas, 0)
+         storeRecord(OWN_RECORD.epoch + 1, second, OWN_RECORD.replicas, OWN_RECORD.nextReplicas)
       :: else
       fi
     }
@@ -547,13 +529,14 @@ inline enterJointQuorum() {
   d_step {
     MOVE_TARGET != 0 && SELF.isServing && !IS_JOINT(SELF.record) && CAN_REPLACE(SELF.record) && OWN_RECORD.replicas != MOVE_TARGET;
     printf("node %d starts the move\n", node);
-    storeRecord(OWN_RECORD.epoch + 1, node, OWN_RECORD.replicas, MOVE_TARGET)
+    storeRecord(OWN_RECORD.epoch + 1, node, OWN_RECORD.replicas, MOVE_TARGET);
+    records[currentRecord].startsMove = true
   }
 }
 
 inline finishMove() {
   d_step {
-    SELF.isServing && CAN_REPLACE(SELF.record) && HAS(OWN_RECORD.nextReplicas, peer) &&
+    SELF.isServing && CAN_REPLACE(SELF.record) && HAS(OWN_RECORD.nextReplicas, peer) && !OWN_RECORD.isCancelled &&
     (peer == node || !HAS(OWN_RECORD.nextReplicas, node)) && (OWN_RECORD.finalOwner == NONE || OWN_RECORD.finalOwner == peer);
     OWN_RECORD.finalOwner = peer;
     printf("node %d finishes the move\n", node);
@@ -562,15 +545,18 @@ inline finishMove() {
 }
 
 #ifdef NO_FINAL_ATTEMPT_CHECK
-#define MAY_ABORT(id) OWNER_ABORTS
+#define MAY_ABORT(id) true
 #else
-#define MAY_ABORT(id) (OWNER_ABORTS && records[id].finalOwner == NONE)
+#define MAY_ABORT(id) (records[id].finalOwner == NONE)
 #endif
 
 /* Reconfiguration.leaveJointQuorum, for a move that was cancelled or has no quorum. */
 inline cancelMove() {
   d_step {
     SELF.role == OWNER && IS_JOINT(SELF.record) && CAN_REPLACE(SELF.record) && MAY_ABORT(SELF.record);
+#ifndef NO_CANCEL_ATTEMPT_CHECK
+    OWN_RECORD.isCancelled = true;
+#endif
     printf("node %d cancels its move\n", node);
     storeRecord(OWN_RECORD.epoch + 1, node, OWN_RECORD.replicas, 0)
   }
@@ -579,13 +565,14 @@ inline cancelMove() {
 /* Shard.review: the owner of joint record `choice` has resigned, and needs no votes. */
 inline abortOwnMove() {
   d_step {
-    records[choice].isAbortable && records[choice].owner == node && CAN_REPLACE(choice) && MAY_ABORT(choice);
+    records[choice].startsMove && records[choice].owner == node && SELF.promisedEpoch == records[choice].epoch &&
+    CAN_REPLACE(choice) && MAY_ABORT(choice);
     if
     :: SELF.record == choice -> resignRole(node)
     :: else
     fi;
     printf("node %d aborts its move\n", node);
-    storeRecord(records[choice].epoch + 2, node, records[choice].replicas, 0)
+    storeRecord(records[choice].epoch + 1, node, records[choice].replicas, 0)
   }
 }
 
@@ -596,7 +583,6 @@ inline copyNode(target, source) {
   target.promisedEpoch = source.promisedEpoch;
   target.promisedOwner = source.promisedOwner;
   target.log = source.log;
-  target.begunRecords = source.begunRecords;
   target.role = source.role;
   target.record = source.record;
   target.isServing = source.isServing;
@@ -652,7 +638,6 @@ init {
     records[0].finalOwner = NONE;
     for (first : 0 .. NODE_COUNT - 1) { promiseEpoch(first, 1, 0) }
     nodes[0].role = OWNER;
-    nodes[0].begunRecords = 1;
     nodes[0].isServing = true;
     for (first : 0 .. 2) { nodes[0].answers[first] = (MAX_EDIT_COUNT > 0 -> 0 : NONE) }
     skip
@@ -673,7 +658,6 @@ init {
 #endif
        :: select (choice : 0 .. recordCount - 1);
           if
-          :: grantAbort()
           :: claimRecord()
           :: beginTakeover()
           :: abortOwnMove()
