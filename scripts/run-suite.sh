@@ -57,6 +57,7 @@ case $suite in
   cells) "${conformance_test[@]}" --cells ;;
   nginx | haproxy) "${conformance_test[@]}" --load-balancer "$suite" ;;
   faults | closing-call) ./lattice bench "$suite-short" --seed "$seed" --ignore-timing --temporary-dir "$TMPDIR" ;;
+  model) model/check.sh ;;
   release) scripts/test-release.sh ;;
   upgrade) scripts/test-upgrade.sh c90fd4fc ;;
   java-lint)

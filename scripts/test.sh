@@ -27,6 +27,7 @@ java-node         4 200
 java-simulation   2 150
 java-units        4 200
 lint              2  90
+model             2 200
 nginx             4  85
 release           4  80
 sdk               4 260
@@ -55,6 +56,7 @@ list_commands() {
     firefox-*) echo "${FIREFOX_PATH:-firefox-esr|firefox}" nginx haproxy ;;
     sdk | conformance) echo nginx haproxy ;;
     nginx | haproxy) echo "$1" ;;
+    model) echo spin gcc ;;
     release) echo curl nginx ;;
     upgrade) echo curl git ps ;;
   esac
