@@ -31,7 +31,8 @@ With the rules of `f64c97c3`, and versions compared instead of values, it finds 
 | An owner's cancellation serves and is lost. The owner, which saw no outcome, then finishes the move | Its choice is final both ways |
 | A stale owner starts a move and aborts it without votes, which skips an epoch, and so passes the promises of a lost claim and move | Its abort raises the epoch by one |
 
-Under the new rules, comparing versions needs seven records to lose an entry, not five.
+[The bug's entry](bugs/lost-step-of-move.md) has the tests of the last four. Under the new rules, the unrestricted instance with five records holds in all its 32 million states (10 minutes). Comparing versions then needed six or seven records to lose an entry, not five.
+The product also lets a replica vote whose promise names no owner, because it came with fetched entries or from an earlier release. The model has no such promises.
 
 **Every modelled rule is necessary,** so none was deleted. The review guessed that the observations of links are redundant. Those of *peers* are, within these instances: the model has none. A node's report of *itself* is not.
 Without it, a takeover that resumes after its read of the witnesses commits over its own earlier commit. The peers' reports also expose an old disk at a start, which the model omits, so they stay.
