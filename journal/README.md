@@ -14,6 +14,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [log-flush-interval](log-flush-interval.md) | The interval between group commits: latency against CPU |
 | [segment-journal](segment-journal.md) | Preallocated segment files instead of RocksDB for the journal |
 | [store-without-wal](store-without-wal.md) | Running RocksDB without its write-ahead log, so that a power loss leaves no gap |
+| [spin-model](spin-model.md) | Checking every schedule of a small shard: five losses that it found, and what each rule protects |
 | [witnesses](witnesses.md) | Detecting a machine that returned to a snapshot |
 
 ## Coordination and operations
@@ -86,6 +87,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [editor-page-states](editor-page-states.md) | The editor page's origin and token |
 | [editor-review](editor-review.md) | An independent review of the editor with scripted sessions |
 | [editor-intent](editor-intent.md) | Cancellation, focus, moving whole lines, pastes, and names in the history |
+| [paste-comparison](paste-comparison.md) | Comparing a paste with the clipboard's plain text, and clause numbers before and after it |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 | [editor-closing-call](editor-closing-call.md) | Frames in a closing call: why remote keys waited, groups of lines as slots, and what marks cost the SDK and the owner |
 | [sdk-entry-cost](sdk-entry-cost.md) | A constant cost per entry in a closing call: undo as spans, and watched words |

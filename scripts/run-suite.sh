@@ -46,10 +46,10 @@ case $suite in
     npm --prefix web run lint:format
     npm --prefix web run lint:code
     ;;
-  web) npm --prefix web test --workspaces ;;
+  web) VITEST_MAX_WORKERS=$core_count npm --prefix web test --workspaces ;;
   editor-[1-3]) run_browser_tests chromium "${suite#*-}/3" ;;
   firefox-[1-4]) run_browser_tests firefox "${suite#*-}/4" ;;
-  sdk) npm --prefix web run test:cluster --workspace client ;;
+  sdk) VITEST_MAX_WORKERS=$(((core_count + 1) / 2)) npm --prefix web run test:cluster --workspace client ;;
   conformance)
     node --test conformance/dist/test/*.test.js
     "${conformance_test[@]}"
@@ -57,6 +57,7 @@ case $suite in
   cells) "${conformance_test[@]}" --cells ;;
   nginx | haproxy) "${conformance_test[@]}" --load-balancer "$suite" ;;
   faults | closing-call) ./lattice bench "$suite-short" --seed "$seed" --ignore-timing --temporary-dir "$TMPDIR" ;;
+  model) model/check.sh ;;
   release) scripts/test-release.sh ;;
   upgrade) scripts/test-upgrade.sh c90fd4fc ;;
   java-lint)

@@ -27,9 +27,11 @@ java-node         4 200
 java-simulation   2 150
 java-units        4 200
 lint              2  90
+model             2 200
 nginx             4  85
 release           4  80
 sdk               4 260
+upgrade           4 280
 web               2  90"
 readonly SUITE_TIMEOUT=30m
 # How Vitest, Surefire, node:test, the conformance test, the benchmarks, and the compilers name what has failed.
@@ -54,6 +56,7 @@ list_commands() {
     firefox-*) echo "${FIREFOX_PATH:-firefox-esr|firefox}" nginx haproxy ;;
     sdk | conformance) echo nginx haproxy ;;
     nginx | haproxy) echo "$1" ;;
+    model) echo spin gcc ;;
     release) echo curl nginx ;;
     upgrade) echo curl git ps ;;
   esac
