@@ -73,6 +73,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 |---|---|
 | [java-client](java-client.md) | One Java client for applications, the simulator and the load generator |
 | [sdk-entry-cost](sdk-entry-cost.md) | The TypeScript SDK's CPU per received entry |
+| [sdk-declarations](sdk-declarations.md) | What the SDK declares: addresses in undo steps, dismissals as edits, and their cost |
+| [sdk-schedules](sdk-schedules.md) | Random schedules through the real SDK and simulated servers, and their oracle |
 | [sdk-unsaved-edits](sdk-unsaved-edits.md) | Applying unsaved edits exactly once after a reload or a crash |
 | [transfers-and-late-edits](transfers-and-late-edits.md) | One path for late edits, one size for small ones, and why transfers in parts stay separate |
 | [slow-links](slow-links.md) | Transfers that time out by progress, and late edits |

@@ -229,6 +229,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [nested-undos-repeat-word](nested-undos-repeat-word.md) | two undos of unequal, overlapping deletions restore the shared word twice |
 | [new-text-matches-shared-deletion](new-text-matches-shared-deletion.md) | new text gets a false mark if it overlaps text that two users deleted there |
 | [ninth-original-skipped](ninth-original-skipped.md) | an edit after eight pending originals was never checked |
+| [offline-dismissal-lost](offline-dismissal-lost.md) | a conflict that was kept offline returned after a reload |
 | [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
 | [open-fails-at-long-round-trip](open-fails-at-long-round-trip.md) | a document does not open at a round trip of several seconds |
 | [open-mark-ignores-paste](open-mark-ignores-paste.md) | a mark stayed behind when its text was pasted elsewhere |
@@ -383,6 +384,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [undo-alignment-blocks-copy](undo-alignment-blocks-copy.md) | one entry blocked a copy for seconds after a large own paste |
 | [undo-changes-another-word](undo-changes-another-word.md) | an undo fused two words, or gave a third number, unmarked |
 | [undo-ends-conflict](undo-ends-conflict.md) | an undo ended a conflict, and left text that nobody wrote |
+| [undo-joins-added-line](undo-joins-added-line.md) | after an undo, another user's sentence joined the next heading |
 | [undo-joins-words](undo-joins-words.md) | an undo joined another user's characters to a word of the contract, unmarked |
 | [undo-leaves-false-mark](undo-leaves-false-mark.md) | a mark stayed after a redo, or after both users had undone one deletion |
 | [undo-leaves-format-gap](undo-leaves-format-gap.md) | an undo or redo left a gap in a strikethrough, unmarked |
@@ -412,3 +414,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |
+| [words-land-in-new-last-line](words-land-in-new-last-line.md) | words appended to the last line landed in another user's new paragraph |
