@@ -4,7 +4,7 @@ import { searchSeeds } from "../test/support/simulation/search.js";
 import { SimulatorProcess } from "../test/support/simulation/simulator-process.js";
 
 const [firstSeed = 1, count = 1] = process.argv.slice(2).map(Number);
-const simulator = new SimulatorProcess();
+const simulator = new SimulatorProcess(count > 1000);
 let failureCount = 0;
 try {
   if (count === 1) {

@@ -1,20 +1,25 @@
-import { spawn } from "node:child_process";
+import { spawn, type ChildProcessByStdio } from "node:child_process";
 import path from "node:path";
 import { createInterface } from "node:readline";
+import type { Readable, Writable } from "node:stream";
 
 /** Relative to web/client, in which npm runs its scripts. */
 const JAR_PATH = "../../simulation/target/simulation.jar";
 
 /** The Java simulator, which runs the real gateways and sequencers on a clock that this process steps. See `PipeServer`. */
 export class SimulatorProcess {
-  readonly #child = spawn(
-    process.env.JAVA_HOME ? path.join(process.env.JAVA_HOME, "bin/java") : "java",
-    ["-XX:+UseSerialGC", "-Xmx512m", "-jar", JAR_PATH, "--serve"],
-    { stdio: ["pipe", "pipe", "inherit"] },
-  );
-  readonly #lines = createInterface({ input: this.#child.stdout })[Symbol.asyncIterator]();
+  readonly #child: ChildProcessByStdio<Writable, Readable, null>;
+  readonly #lines: AsyncIterator<string>;
   #queuedCalls: string[] = [];
   #sentCount = 0;
+
+  /** @param isLongRun whether the optimizing compiler repays its CPU time */
+  constructor(isLongRun = false) {
+    const command = process.env.JAVA_HOME ? path.join(process.env.JAVA_HOME, "bin/java") : "java";
+    const options = ["-XX:+UseSerialGC", "-Xmx512m", `-XX:TieredStopAtLevel=${isLongRun ? 4 : 1}`];
+    this.#child = spawn(command, [...options, "-jar", JAR_PATH, "--serve"], { stdio: ["pipe", "pipe", "inherit"] });
+    this.#lines = createInterface({ input: this.#child.stdout })[Symbol.asyncIterator]();
+  }
 
   async sendCall<Answer>(call: object): Promise<Answer> {
     this.#queuedCalls.push(`${JSON.stringify(call)}\n`);
