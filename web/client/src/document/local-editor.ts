@@ -88,7 +88,7 @@ export class LocalEditor {
     this.#listener.validateEdit({ ops: edit.toOps() });
     const touched = this.#conflicts.findTouchedConflicts(edit);
     const references = { ...prepared.references, dismissals: touched.flatMap(({ dismissal }) => dismissal ?? []) };
-    const intent = { seenSeq, references, isTyped: false, isUndo: true };
+    const intent = { seenSeq, references, isTyped: false };
     prepared.commit(this.#state.locateEdit(edit, intent).deletedAddresses);
     if (!edit.isEmpty || hasReferences(references)) void this.#publishEdit(edit, intent, touched);
     return edit.toDelta();

@@ -38,7 +38,6 @@ export interface EditIntent {
   readonly screen?: { readonly seq: number; readonly edit: Edit };
   /** False for an undo, a redo, a choice or a repair, which is never a continuation. */
   readonly isTyped: boolean;
-  readonly isUndo?: boolean;
   readonly startsEntry?: boolean;
   /** Makes the edit a continuation, although it follows no typing. */
   readonly insertsFirst?: boolean;
@@ -152,7 +151,7 @@ export class SyncState {
 
   /** Queues `edit`, or composes it into the last pending edit. */
   addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
-    const { seenSeq, screen, isTyped, isUndo } = intent;
+    const { seenSeq, screen, isTyped } = intent;
     const isContinuation = this.#isContinuation(edit, intent);
     const isOpaque = this.#isQueueLong;
     let pendingEdit = this.#findCompositionTarget(edit, intent);
@@ -162,7 +161,6 @@ export class SyncState {
       const declaration = declareEdit(screen?.edit ?? edit, screen?.seq ?? this.seq, seenSeq, {
         references,
         isOpaque,
-        isUndo,
       });
       pendingEdit = this.appendPendingEdit(edit, isContinuation, declaration);
       pendingEdit.isTyped = isTyped;
@@ -172,7 +170,7 @@ export class SyncState {
       if (pendingEdit.edit.insertedLength === 0) pendingEdit.isContinuation = isContinuation;
       pendingEdit.edit = pendingEdit.edit.compose(edit);
       const lowestSeenSeq = Math.min(previous.seenSeq, seenSeq);
-      const flags = { isOpaque: isOpaque || previous.isOpaque, isUndo: isUndo || previous.isUndo };
+      const flags = { isOpaque: isOpaque || previous.isOpaque };
       pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, lowestSeenSeq, flags);
       pendingEdit.isComposed = true;
       pendingEdit.isTyped &&= isTyped;
@@ -272,8 +270,7 @@ export class SyncState {
       intent.insertsFirst && !last.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
     // The old seenSeq of an undo would make the other edit collide with changes that its user has long seen.
     const needsOwnSeenSeq = !(intent.isTyped && last.isTyped) && intent.seenSeq !== last.declaration!.seenSeq;
-    const needsOwnDeclaration = needsOwnSeenSeq || Boolean(intent.isUndo) !== Boolean(last.declaration!.isUndo);
-    if (needsOwnFlag || (needsOwnDeclaration && !this.#isQueueLong)) return undefined;
+    if (needsOwnFlag || (needsOwnSeenSeq && !this.#isQueueLong)) return undefined;
     return canCompose(last, edit, this.#isContinuation(edit, intent)) ? last : undefined;
   }
 }

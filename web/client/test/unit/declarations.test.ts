@@ -137,8 +137,8 @@ it("an undo declares its step's seenSeq, its sources and what another user has d
   await expectDeclarations(
     cluster,
     [
-      { screenSeq: 3, seenSeq: 1, isUndo: true, references: undo },
-      { screenSeq: 3, seenSeq: 1, isUndo: true, references: { sources: [source(createAddress(3, 7, 2))] } },
+      { screenSeq: 3, seenSeq: 1, references: undo },
+      { screenSeq: 3, seenSeq: 1, references: { sources: [source(createAddress(3, 7, 2))] } },
     ],
     2,
   );
@@ -153,7 +153,7 @@ it("an undo without effect is sent if another user has deleted the text that it 
   expect([alice.undo(), alice.getPendingEdits(), alice.status]).toEqual([new Delta(), [], "saving"]);
   await expectDeclarations(
     cluster,
-    [{ screenSeq: 3, seenSeq: 1, isUndo: true, references: { lostFormats: [createAddress(2, 4, 3)] } }],
+    [{ screenSeq: 3, seenSeq: 1, references: { lostFormats: [createAddress(2, 4, 3)] } }],
     2,
   );
 });

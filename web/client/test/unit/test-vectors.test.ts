@@ -48,9 +48,9 @@ it("encodes and decodes the shared deltas", () => {
 });
 
 it("encodes the shared declarations", () => {
-  type Vector = References & { screenSeq: number; seenSeq: number; outline?: Op[]; hex: string; isUndo?: boolean };
-  for (const { screenSeq, seenSeq, outline, hex, isUndo, ...references } of readVectors<Vector>("declarations")) {
-    const declaration = declareEdit(Edit.fromOps(outline ?? []), screenSeq, seenSeq, { references, isUndo });
+  type Vector = References & { screenSeq: number; seenSeq: number; outline?: Op[]; hex: string };
+  for (const { screenSeq, seenSeq, outline, hex, ...references } of readVectors<Vector>("declarations")) {
+    const declaration = declareEdit(Edit.fromOps(outline ?? []), screenSeq, seenSeq, { references });
     expect(Buffer.from(encodeSubmittedDeclaration(declaration, Edit.fromOps([]))).toString("hex")).toBe(hex);
   }
 });

@@ -138,6 +138,7 @@ export class Scenario {
   async expectMark(passage: string | null): Promise<void> {
     const outcome = await this.readOutcome();
     const { conflicts } = await this.cluster.waitFor(this.cluster.listConflicts());
+    expect(this.carol.seq, "Each case saves two edits or more").toBeGreaterThan(2);
     const overlapsPassage = ({ start, end }: Range, length: number) =>
       outcome.text.slice(Math.max(start - length + 1, 0), end + length - 1).includes(passage!);
     const isExpected =
