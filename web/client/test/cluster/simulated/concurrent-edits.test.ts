@@ -63,10 +63,10 @@ const OTHER_MERGES = addSwappedCases([
   ["[|New clause.\n]The seller", `[${CLAUSE}|]`, null],
   ["End[|\nLaw]", "End[|\nTerm]", null],
   [MOVE, "[Fees|Costs]", null],
-  ["months.[| Pay in 30 days.]", "months.[| Interest is 5%.]", null],
+  ["months.[| Pay in 30 days.]", "months.[| Interest is 5%.]", "Interest"],
   ["It is [|never ]", "It is [|solely ]", "never"],
-  ["delay[| in it]", "delay[.|]", null],
-  ["seller [|th]is", "[seller |]", null],
+  ["delay[| in it]", "delay[.|]", "in it"],
+  ["seller [|th]is", "[seller |]", "this"],
 ]);
 
 const FORMAT_MERGES = addSwappedCases([

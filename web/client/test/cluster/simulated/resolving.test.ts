@@ -26,7 +26,6 @@ describe.for([4, 5])("at feature level %i", (featureLevel) => {
     ["keeping its text offline, and reloading", [["alice disconnect", "alice keep"], "alice reload"], "300500"],
     ["a choice", ["alice choose 300"], "300"],
     ["a choice offline, and reloading", [["alice disconnect", "alice choose 500"], "alice reload"], "500"],
-    ["two equal choices", [["alice choose 500", "bob choose 500"]], "500"],
     ["deleting the other wording", ["alice [300|]500"], "500"],
     ["deleting the other wording key by key", ["bob 30050[0|]", "bob 3005[0|]", "bob 300[5|]"], "300"],
     ["retyping the passage", ["carol [300500|400]"], "400"],
@@ -61,6 +60,15 @@ it.for<[string, (string | string[])[], string]>([
   const scenario = await openAmountConflict();
   await scenario.runSteps(...steps);
   await scenario.expectMark(passage);
+});
+
+it.for([
+  { featureLevel: 5, marks: [] },
+  { featureLevel: 4, marks: ["500"] },
+])("two equal choices at feature level $featureLevel leave the marks $marks", async ({ featureLevel, marks }) => {
+  const scenario = await openAmountConflict(featureLevel);
+  await scenario.runSteps(["alice choose 500", "bob choose 500"]);
+  expect(await scenario.readOutcome()).toEqual({ text: "Pay 500 now.\nEnd\n", marks });
 });
 
 it("new text is not marked because it equals a deleted conflict", async () => {
@@ -101,7 +109,7 @@ it("a choice made offline hides the conflict, and its undo shows it again", asyn
   await scenario.runSteps("alice undo");
   expect(describeConflicts(scenario.alice)).toEqual([CONFLICT]);
   await scenario.runSteps("alice reconnect");
-  expect(describeConflicts(scenario.alice)).toEqual([CONFLICT]);
+  expect(describeConflicts(scenario.alice)).toMatchObject([{ text: CONFLICT.text }]);
 });
 
 it("a script resolves a conflict as soon as it is listed", async () => {

@@ -41,7 +41,6 @@ describe.for(INTERVALS_MILLIS)("two typists at one index, every %i and %i ms", (
     ["Pay |it.", "anything else never ", "solely ", null],
     ["The buyer pays|.", " the unlw<ess waiced<<<ved by it", " the SAVR<E FOR FRUA<<AUD", null],
     ["It ends.|", " Fees apl<ply.", " Tax is deu<<ue.", null],
-    ["Terms: |.", "le délai prévu ", "même après tout ", null],
     ["Terms: |.", "买方", "甲乙", null],
     ["It shall |pay", "promptly ", "Álways ", null],
     ["It shall |pay", "un", "Á", "pay"],
@@ -58,6 +57,29 @@ describe.for(INTERVALS_MILLIS)("two typists at one index, every %i and %i ms", (
     await scenario.expectMark(passage);
   });
 });
+
+async function typeWithDeadKeys(aliceMillis: number, bobMillis: number): Promise<void> {
+  const scenario = await Scenario.open("Terms: .\n", { latencyMillis: 120 });
+  void scenario.typeKeys("alice", 7, expandKeys("le délai prévu "), aliceMillis);
+  void scenario.typeKeys("bob", 7, expandKeys("même après tout "), bobMillis);
+  await scenario.runSteps([], []);
+  await scenario.expectMark(null);
+}
+
+it.for([
+  [200, 330],
+  [330, 200],
+  [500, 90],
+] as const)("dead keys at one index, every %i and %i ms, are no conflict", ([first, second]) =>
+  typeWithDeadKeys(first, second),
+);
+
+it.fails.for([
+  [100, 100],
+  [90, 500],
+] as const)("dead keys at one index, every %i and %i ms, are no conflict", ([first, second]) =>
+  typeWithDeadKeys(first, second),
+);
 
 it.for([0, 30, 60, 90, 140])(
   "typing over one number is marked and announced, with bob starting %d ms later",

@@ -106,7 +106,11 @@ export class RandomUser {
     if (startsRun) this.#runSeenSeq = this.#getSeenSeq();
     const seenSeq = this.#runSeenSeq;
     // The user believes that the key follows a letter which is gone.
-    const context = this.#lostNeighborSeq > seenSeq ? { seenSeq, isBlind: true } : { seenSeq };
+    const context = {
+      seenSeq,
+      isBlind: this.#lostNeighborSeq > seenSeq,
+      isOnlineKey: this.document.status !== "offline",
+    };
     this.caretIndex = index + key.length;
     await this.submitEdit(delta, { undo: startsRun ? "step" : "extend" }, context);
   }

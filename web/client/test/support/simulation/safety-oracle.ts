@@ -25,6 +25,7 @@ export interface Action {
   readonly seenSeq: number;
   /** A user who accepts a passage has read it, however recent it is. */
   readonly screenSeq: number;
+  readonly isOnlineKey: boolean;
   readonly writtenKeys: readonly string[];
   readonly events: readonly LetterEvent[];
   readonly dismissedLetters: string;
@@ -39,6 +40,7 @@ export interface ActionContext {
   isOld(letter: string): boolean;
   /** The fragments that the returning letters formed when they were deleted. */
   readonly oldFragments?: Fragments;
+  readonly isOnlineKey?: boolean;
   /** Whether the user cannot know what the edit gives, and so writes nothing. */
   readonly isBlind?: boolean;
   /** What an undo should have deleted, but could not. */
@@ -84,7 +86,7 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
   const events = listEvents(before, after, delta, context);
   const returned = new Set(events.flatMap(({ kind, letter }) => (kind === "return" ? letter : [])));
   const beforeFragments = listFragments(before.text);
-  const { dismissed = { start: 0, end: 0 }, oldFragments, seenSeq, screenSeq } = context;
+  const { dismissed = { start: 0, end: 0 }, oldFragments, seenSeq, screenSeq, isOnlineKey = false } = context;
   const writtenKeys: string[] = [];
   for (const [key, { start, end }] of listFragments(after.text)) {
     const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
@@ -94,9 +96,19 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     const isDismissed = context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end;
     if ((!isOld && isSeen && !context.isBlind) || isDismissed) writtenKeys.push(key);
   }
+  if (isOnlineKey && !context.isBlind) {
+    // A typist writes its own word, whatever another one has just put beside it.
+    const [seenBefore, seenAfter] = [before, after].map(({ text }) =>
+      listFragments(
+        text.replace(/\S/g, (letter) => (before.text.includes(letter) && !context.isSeen(letter) ? "" : letter)),
+      ),
+    );
+    writtenKeys.push(...[...seenAfter!.keys()].filter((key) => !seenBefore!.has(key)));
+  }
   return {
     seenSeq,
     screenSeq,
+    isOnlineKey,
     writtenKeys,
     events,
     dismissedLetters: after.text.slice(dismissed.start, dismissed.end),
@@ -143,13 +155,26 @@ export class SafetyOracle {
   readonly #dismissedLetters = new Set<string>();
   /** Once a letter has been present twice, the oracle cannot tell which copy an event is about. */
   readonly #duplicatedLetters = new Set<string>();
+  /** The content, with the client of each character that was typed online. */
+  #typists = new Delta();
 
   constructor(initialText: string) {
     this.#writtenKeys = new Set(listFragments(initialText).keys());
   }
 
-  /** `text` is version `seq`. */
-  recordEntry(seq: number, clientId: string, actions: readonly Action[], text: string): void {
+  /** `text` is version `seq`, which results from `delta`. */
+  recordEntry(seq: number, clientId: string, delta: Delta, actions: readonly Action[], text: string): void {
+    const isTyped = actions.length > 0 && actions.every(({ isOnlineKey }) => isOnlineKey);
+    const inserts = delta.ops.map((op) => (op.insert && isTyped ? { ...op, attributes: { typist: clientId } } : op));
+    this.#typists = this.#typists.compose(new Delta(inserts));
+    // Users who type separate words at one index while online write the spaces between them too.
+    const typists = this.#typists.ops.flatMap(({ insert, attributes }) =>
+      Array.from(insert as string, () => attributes?.typist),
+    );
+    for (const [key, { start, end }] of listFragments(text)) {
+      if (this.#writtenKeys.has(key) || !/\s/.test(key)) continue;
+      if (new Set(typists.slice(Math.max(start - 1, 0), end + 1).filter(Boolean)).size > 1) this.#writtenKeys.add(key);
+    }
     for (const letter of listDuplicates(text)) this.#duplicatedLetters.add(letter);
     for (const { seenSeq, screenSeq, writtenKeys, events, dismissedLetters } of actions) {
       for (const key of writtenKeys) this.#writtenKeys.add(key);

@@ -217,7 +217,7 @@ export class Schedule {
       versions.push(versions.at(-1)!.compose(delta));
       const screen = readScreen(versions[seq]!);
       const actions = this.#actionsByEdit.get(`${clientId} ${clientSeq}`) ?? this.#describeRestore(seq, versions);
-      oracle.recordEntry(seq, clientId, actions, screen.text);
+      oracle.recordEntry(seq, clientId, delta, actions, screen.text);
       const conflicts = this.#lists.findLast((list) => list.seq === seq)?.conflicts;
       const marked = (conflicts ?? []).reduceRight(
         (text, { start, end }) => `${text.slice(0, start)}[${text.slice(start, end)}]${text.slice(end)}`,
