@@ -24,5 +24,3 @@ Each letter is typed once, so it is its own tag through the real clipboard, undo
 letters that they had seen, a reverted deletion, a duplicate, or a lost format. It also requires that an undo deletes only its step's letters, and that every copy ends with the owner's list.
 
 Limits: spaces have no identity, there are no digits, punctuation or line formats, and no copy that leaves its original. The scripted cases cover those. About two thirds of the versions are listed and checked.
-
-RESULTS

@@ -26,7 +26,11 @@ final class PipeServer {
             int slot = call.get("slot").asInt();
             try {
                 if (call.has("seed")) {
-                    clusters.put(slot, new PipedCluster(call.get("seed").asLong(), call.get("featureLevel").asInt()));
+                    clusters.put(
+                            slot,
+                            new PipedCluster(
+                                    call.get("seed").asLong(),
+                                    call.get("featureLevel").asInt()));
                 } else {
                     answer = Objects.requireNonNull(clusters.get(slot)).runCall(call);
                 }

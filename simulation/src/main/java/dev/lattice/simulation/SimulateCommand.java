@@ -57,7 +57,8 @@ public final class SimulateCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException, ExecutionException, IOException {
         if (serves) {
             PipeServer.serveCalls(
-                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), new OutputStreamWriter(System.out, StandardCharsets.UTF_8));
+                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)),
+                    new OutputStreamWriter(System.out, StandardCharsets.UTF_8));
             return 0;
         }
         if (seed != null) {
