@@ -40,6 +40,7 @@ describe.for(INTERVALS_MILLIS)("two typists at one index, every %i and %i ms", (
     ["Pay |it.", "anything else never", "solely ", "never"],
     ["Pay |it.", "anything else never ", "solely ", null],
     ["The buyer pays|.", " the unlw<ess waiced<<<ved by it", " the SAVR<E FOR FRUA<<AUD", null],
+    ["It shall |pay", "so prompt <<ly ", "always ", null],
     ["It ends.|", " Fees apl<ply.", " Tax is deu<<ue.", null],
     ["Terms: |.", "买方", "甲乙", null],
     ["It shall |pay", "promptly ", "Álways ", null],

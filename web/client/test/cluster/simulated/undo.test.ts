@@ -196,6 +196,24 @@ it.fails.for<[name: string, steps: Steps, passage: string]>([
   await scenario.expectMark(passage);
 });
 
+it.fails("the undo of a format that another user has set too is marked", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(["alice strike [not]", "bob strike [not]"], UNDO);
+  await scenario.expectMark("not");
+});
+
+it("an undo marks no equal word beside text that another user has typed again", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(
+    "alice [|so not ]not sue",
+    "bob [so not |]not sue",
+    "bob [|so ]not sue",
+    "bob so [|not ]not sue",
+    UNDO,
+  );
+  await scenario.expectMark(null);
+});
+
 it("two undos of deletions that share a space restore it once", async () => {
   const scenario = await Scenario.open(TEXT);
   await scenario.runSteps(["alice Buyer[ |]", "bob [Buyer |]"], [UNDO, "bob undo"]);

@@ -186,6 +186,13 @@ export class SafetyOracle {
     }
   }
 
+  /** A user who restores version `seq` from version `baseSeq` discards what has happened in between. */
+  recordRestore(seq: number, baseSeq: number): void {
+    for (const [letter, fault] of this.#faultsByLetter) {
+      if (seq < fault.seq && fault.seq <= baseSeq) this.#faultsByLetter.delete(letter);
+    }
+  }
+
   listFaults({ text }: Screen): Fault[] {
     const faults = [...listFragments(text)].flatMap(([key, range]) =>
       this.#writtenKeys.has(key) ? [] : { reason: key.split(":")[0]!, ...range },

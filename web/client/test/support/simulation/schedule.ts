@@ -217,6 +217,8 @@ export class Schedule {
       versions.push(versions.at(-1)!.compose(delta));
       const screen = readScreen(versions[seq]!);
       const actions = this.#actionsByEdit.get(`${clientId} ${clientSeq}`) ?? this.#describeRestore(seq, versions);
+      const restore = this.#restores.get(seq);
+      if (restore !== undefined) oracle.recordRestore(restore.seq, restore.baseSeq);
       oracle.recordEntry(seq, clientId, delta, actions, screen.text);
       const conflicts = this.#lists.findLast((list) => list.seq === seq)?.conflicts;
       const marked = (conflicts ?? []).reduceRight(
