@@ -4,4 +4,6 @@
 
 **Cause.** The two deletions are concurrent, and do not overlap. Since the recovery also removes a duplicate after later entries, this happens in more cases.
 
-**Open, with no attempt at a fix and no test.**
+**Fix.** A recovery deletes nothing any more. The owner deletes the second copy as soon as it has checked the entry, so no doubled wording waits for a tab to reopen.
+
+**Test.** "A wording that inserts appears once" in `web/client/test/cluster/simulated/resolving.test.ts`.

@@ -4,4 +4,6 @@
 
 **Cause, by reading.** The later edit transforms to nothing. [undo-reverts-shared-deletion](undo-reverts-shared-deletion.md) records shared deletions of words only.
 
-**Open, with no attempt at a fix and no test.**
+**Fixed for joins** by declarations: the undo's newline has a source, which the other user's edit declares that it deleted. **Open for formats,** because two formats never conflict.
+
+**Test.** "A join that another user has made too", and the expected failure on a format, in `web/client/test/cluster/simulated/undo.test.ts`.
