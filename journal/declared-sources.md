@@ -18,6 +18,8 @@ disputed, and a copy whose source is absent still returns it. A shared flag in `
 The binding listens in both phases of each clipboard event, around ProseMirror's own listener, so it works without the clipboard plugin. Whole lines
 gain or lose a newline when they are pasted, so the source is aligned by the selection after the paste, not by the edit's first insert.
 
+Headless Firefox drops the type, as does a plain-text paste; Firefox with a display keeps it. A tab therefore also recognizes the plain text that it wrote last.
+
 A first version passed an empty list of sources with every key. The SDK took each for a paste, and ended the run of keys.
 
 ## The paste diff
@@ -36,12 +38,16 @@ test window, and a test advances it where its users have had time to read. With 
 It keeps each edit as it was made, and a ring of nine versions, one per 125 ms, so an entry costs no allocation and a message one clock read. It never looks at text,
 so `LengthOnlyCopy` declares too. A keystroke that is sent at once declares 3 to 6 bytes. It declares no sources, and says so.
 
+One key, its acknowledgement and three remote entries took 1,129 to 1,137 ns and 4.8 to 4.9 kB with `LengthOnlyCopy`, against 1,180 to 1,205 ns and 5.1 to 5.4 kB in release 0.4.0.
+These are three alternating runs, each the best of 12 rounds of thread CPU time, at a load average of 130. They include the fake transport.
+
 At level 4 it took an original at every remote entry, kept it for 2 s, and added an empty edit to report it. Now an entry within 32 characters attaches one original to
 the last pending edit, sent or not. If the owner already has that edit, it has received it untransformed, and checks it by itself.
 
 ## Redlines
 
-A first pass collects the addresses, and the replay captures the history at each when it reaches that version.
+A first pass collects the addresses, and the replay captures the history at each when it reaches that version. That pass already looked for restores. A redline of a million
+undeclared edits (`HistoryBenchmark room`) took 4.1 s of CPU time, against 4.3 s before, in one run each at a load average of 130. Declared edits were not timed.
 
 - **Trusting `isCopy`** was the first plan. A cut in one tab and a paste in another is declared as a copy, and any editor could blame a user for text that this user had
   deleted. A source now counts for the characters that the inserting user has deleted, whatever the flag.

@@ -25,6 +25,8 @@ export class SourceTracker {
   #incoming: CapturedText | null = null;
   /** The latest cut, until it is pasted or undone. */
   #pendingCut: CapturedText | null = null;
+  /** A plain-text paste, and some clipboards, drop `SOURCE_TYPE`. This tab still recognizes its own last text. */
+  #lastWritten: { readonly plainText: string; readonly source: CapturedText } | null = null;
 
   /** @param captureSource takes indexes on screen */
   constructor(view: EditorView, documentId: string, captureSource: (start: number, end: number) => string) {
@@ -42,12 +44,12 @@ export class SourceTracker {
       view.dom.addEventListener(type, handleAfter, { signal });
     };
     const clearIncoming = () => (this.#incoming = null);
-    addListeners("copy", null, ({ clipboardData }) => writeSource(clipboardData, this.#captureSelection()));
-    addListeners("dragstart", null, ({ dataTransfer }) => writeSource(dataTransfer, this.#captureSelection()));
+    addListeners("copy", null, ({ clipboardData }) => this.#writeSource(clipboardData, this.#captureSelection()));
+    addListeners("dragstart", null, ({ dataTransfer }) => this.#writeSource(dataTransfer, this.#captureSelection()));
     addListeners(
       "cut",
       () => this.forgetCut(),
-      ({ clipboardData }) => writeSource(clipboardData, this.#pendingCut),
+      ({ clipboardData }) => this.#writeSource(clipboardData, this.#pendingCut),
     );
     addListeners("paste", ({ clipboardData }) => this.#readSource(clipboardData), clearIncoming);
     addListeners("drop", ({ dataTransfer }) => this.#readSource(dataTransfer), clearIncoming);
@@ -105,15 +107,23 @@ export class SourceTracker {
     return { documentId: this.#documentId, text, capture: this.#captureSource(start, end) };
   }
 
+  #writeSource(data: DataTransfer | null, source: CapturedText | null): void {
+    if (data === null || source === null) return;
+    data.setData(SOURCE_TYPE, JSON.stringify(source));
+    this.#lastWritten = { plainText: data.getData("text/plain"), source };
+  }
+
   #readSource(data: DataTransfer | null): void {
-    const { documentId, text, capture } = parseJson(data?.getData(SOURCE_TYPE) ?? "");
+    const json = data?.getData(SOURCE_TYPE) ?? "";
+    if (json === "") {
+      const last = this.#lastWritten;
+      this.#incoming = last !== null && last.plainText === data?.getData("text/plain") ? last.source : null;
+      return;
+    }
+    const { documentId, text, capture } = parseJson(json);
     const isValid = documentId === this.#documentId && typeof text === "string" && typeof capture === "string";
     this.#incoming = isValid ? { documentId, text, capture } : null;
   }
-}
-
-function writeSource(data: DataTransfer | null, source: CapturedText | null): void {
-  if (source !== null) data?.setData(SOURCE_TYPE, JSON.stringify(source));
 }
 
 /** Any page can write the clipboard, so `json` may be anything. */

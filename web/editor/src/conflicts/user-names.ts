@@ -47,7 +47,7 @@ export class UserNames {
 /** Describes a conflict whose wordings are unknown. */
 export function describeUsers(userNames: readonly string[]): string {
   const names = new Intl.ListFormat("en").format(
-    userNames.toSorted((left, right) => Number(right === "You") - Number(left === "You")),
+    userNames.toSorted((left, right) => Number(right === "You") - Number(left === "You") || left.localeCompare(right)),
   );
   return `${names} changed this at the same time`;
 }

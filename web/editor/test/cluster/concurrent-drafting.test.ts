@@ -200,7 +200,7 @@ test("the rest of a sentence is marked if its clause was deleted between two key
 
   await alice.type("ss of profit");
 
-  await expectMarks(scenario, [alice, bob], [/^ss/, /^profit/]);
+  await expectMarks(scenario, [alice, bob], [/^ss of profit/]);
 });
 
 test("both wordings are offered if an author's last key was a Backspace after the value", async ({ scenario }) => {

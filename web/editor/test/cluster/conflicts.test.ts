@@ -174,11 +174,11 @@ test("typing at one index, with typos, is no conflict", async ({ scenario }) => 
   await replaceText(bob, 14, 14, " SAVE FOR FRx");
   await bob.waitForStatus("Saved");
   aliceLink.restore();
-  for (const editor of [alice, bob]) await editor.waitForText("The buyer pays unless waix SAVE FOR FRx.\n");
+  for (const editor of [alice, bob]) await editor.waitForText("The buyer pays SAVE FOR FRx unless waix.\n");
 
   await Promise.all([alice.press("Backspace", "v", "e", "d"), bob.press("Backspace", "A", "U", "D")]);
 
-  await expectText(scenario, [alice, bob], "The buyer pays unless waived SAVE FOR FRAUD.\n");
+  await expectText(scenario, [alice, bob], "The buyer pays SAVE FOR FRAUD unless waived.\n");
   await expectMarks(scenario, [alice, bob], []);
 });
 

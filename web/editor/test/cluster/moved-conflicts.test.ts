@@ -1,5 +1,6 @@
 // The editor declares where moved text comes from, so that conflicts and credits follow it.
 import { expect, inject } from "vitest";
+import { getBrowserName } from "../support/browser.js";
 import { expectMarks, expectText, openWindows, selectText, typeOver } from "../support/conflict-windows.js";
 import type { EditorWindow } from "../support/editor-window.js";
 import { dropOnText, startDrag } from "../support/mouse.js";
@@ -38,9 +39,13 @@ const GESTURES: Record<string, Gesture> = {
   "a cut, and a paste in another tab": async (editor, text, scenario) => {
     const otherTab = await scenario.openWindow({ profile: editor.page.context() });
     await selectText(editor, text);
+    const data = await editor.copy();
     await editor.press("Mod+x");
     await otherTab.waitForText("Fees\nTerm\nEnd\n");
-    await pasteBeforeEnd(otherTab);
+    // The clipboard of headless Firefox keeps only plain text and HTML.
+    if (getBrowserName() === "chromium") return pasteBeforeEnd(otherTab);
+    await otherTab.select("Fees\nTerm\n".length);
+    await otherTab.paste(data);
   },
 };
 
