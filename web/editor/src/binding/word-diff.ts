@@ -3,8 +3,10 @@ import { alignLines, type TextPair } from "./line-alignment.js";
 
 /** Bounds the time for one pair of texts, which is quadratic in the worst case. Also keeps codes below the surrogates. */
 const MAX_WORD_COUNT = 10_000;
-/** Bounds the time for all pairs, and keeps the edit far below the SDK's limit of operations. */
-const MAX_TOTAL_WORD_COUNT = 100_000;
+/** Bounds the time for all pairs, and keeps the edit below the SDK's limit of operations. */
+const MAX_TOTAL_COST = 200_000;
+/** A word costs 1, and 1 more for each this many words in its pair. */
+const WORDS_PER_COST = 1000;
 
 function getText(inserts: Delta): string {
   return inserts.ops.map(({ insert }) => insert as string).join("");
@@ -23,7 +25,7 @@ export function replaceChangedText(removed: Delta, inserted: Delta): Delta {
  */
 export function diffWords(removed: Delta, inserted: Delta): Delta {
   if (removed.ops.length === 0 || inserted.ops.length === 0) return replaceChangedText(removed, inserted);
-  const budget = { wordCount: MAX_TOTAL_WORD_COUNT };
+  const budget = { cost: MAX_TOTAL_COST };
   const ranges = alignLines(getText(removed), getText(inserted)).flatMap((pair) => alignWords(pair, budget));
   const [readRemoved, readInserted] = [createReader(removed), createReader(inserted)];
   const edit = new Delta();
@@ -53,13 +55,14 @@ function createReader(inserts: Delta): (length: number) => Delta {
 /** Splits both texts into consecutive ranges, each of which is unchanged, inserted or deleted as a whole. */
 function alignWords(
   [oldText, newText]: TextPair,
-  budget: { wordCount: number },
+  budget: { cost: number },
 ): { oldLength: number; newLength: number }[] {
   const wholeRange = { oldLength: oldText.length, newLength: newText.length };
-  if (oldText === newText || budget.wordCount <= 0) return [wholeRange];
+  if (oldText === newText || budget.cost <= 0) return [wholeRange];
   const [oldWords, newWords] = [splitWords(oldText), splitWords(newText)];
-  if (oldWords.length + newWords.length > MAX_WORD_COUNT) return [wholeRange];
-  budget.wordCount -= oldWords.length + newWords.length;
+  const wordCount = oldWords.length + newWords.length;
+  if (wordCount > MAX_WORD_COUNT) return [wholeRange];
+  budget.cost -= wordCount * (1 + wordCount / WORDS_PER_COST);
   // `Delta.diff` compares code units, so each distinct word becomes one.
   const codes = new Map([...oldWords, ...newWords].map((word, index) => [word, String.fromCharCode(index + 1)]));
   const encodeWords = (words: string[]) => new Delta().insert(words.map((word) => codes.get(word)).join(""));
