@@ -64,7 +64,9 @@ test("two users who backspace over one number and type both see the conflict", a
 
   for (const link of [aliceLink, bobLink]) link.holdMessages();
   await Promise.all([alice.press("Backspace", "Backspace", "1", "5"), bob.press("Backspace", "Backspace", "2", "0")]);
-  for (const link of [aliceLink, bobLink]) link.restore();
+  aliceLink.restore();
+  await alice.waitForStatus("Saved");
+  bobLink.restore();
 
   const passage: unknown = expect.stringMatching(/^(1520|2015)$/);
   for (const { page } of [alice, bob]) {
@@ -79,7 +81,7 @@ test("two users who backspace over one number and type both see the conflict", a
       )
       .toEqual(passage);
   }
-  await alice.page.getByText("You and bob changed this at the same time.").waitFor();
+  await expectConflict(alice, [passage, "You wrote: 15", "bob wrote: 20"]);
   await replaceText(alice, 4, 8, "15");
   await scenario.expectConvergence(bob, "Pay 15 now.\n");
   await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
