@@ -116,6 +116,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 
 | Entry | Subject |
 |---|---|
+| [repeatable-ci](repeatable-ci.md) | Cores of its own for each suite, fixed seeds, and the search for flaky tests |
 | [simulation](simulation.md) | The deterministic cluster simulator, the defects that it found, and mutation tests of it |
 | [sequencer-test-strength](sequencer-test-strength.md) | Mutation tests of the sequencer's rules |
 | [code-review](code-review.md) | Defects in the adapters and resource limits that the simulator cannot reach |

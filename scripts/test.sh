@@ -5,34 +5,34 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # A suite's name, its cores, and about how many seconds it takes on them. scripts/run-suite.sh has its commands.
 readonly SUITE_TABLE="\
-cells             6 140
+cells             6 160
 closing-call      4  60
-conformance       4  60
-editor-1          4 250
-editor-2          4 250
-editor-3          4 250
+conformance       4  65
+editor-1          4 280
+editor-2          4 280
+editor-3          4 235
 faults            4  90
-firefox-1         4 300
-firefox-2         4 300
+firefox-1         4 270
+firefox-2         4 190
 firefox-3         4 300
 firefox-4         4 300
 haproxy           4  85
-java-admin        4 150
-java-backup       4 300
-java-bench        4 150
-java-cli          4 400
-java-coordination 2 150
+java-admin        4 165
+java-backup       4 340
+java-bench        4 165
+java-cli          4 380
+java-coordination 2 110
 java-lint         2 150
-java-node         4 200
-java-simulation   2 150
-java-units        4 200
+java-node         4 170
+java-simulation   2 250
+java-units        4 270
 lint              2  90
 model             2 200
 nginx             4  85
 release           4  80
-sdk               4 260
-upgrade           4 280
-web               2  90"
+sdk               4 335
+upgrade           4 330
+web               2 170"
 readonly SUITE_TIMEOUT=30m
 # How Vitest, Surefire, node:test, the conformance test, the benchmarks, and the compilers name what has failed.
 readonly FAILURE_PATTERN='^ FAIL |Unhandled (Error|Rejection)|<<< (FAILURE|ERROR)!|^ *not ok |^ *FAILED|error TS|^\[(ERROR|WARNING)\] /'
