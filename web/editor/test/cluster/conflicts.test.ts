@@ -65,7 +65,9 @@ test("two users who backspace over one number and type both see the conflict", a
 
   for (const link of [aliceLink, bobLink]) link.holdMessages();
   await Promise.all([alice.press("Backspace", "Backspace", "1", "5"), bob.press("Backspace", "Backspace", "2", "0")]);
-  for (const link of [aliceLink, bobLink]) link.restore();
+  aliceLink.restore();
+  await alice.waitForStatus("Saved");
+  bobLink.restore();
 
   const passage: unknown = expect.stringMatching(/^(1520|2015)$/);
   for (const { page } of [alice, bob]) {
