@@ -1,6 +1,8 @@
 package dev.lattice.conflict;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,27 +29,37 @@ final class IdMap<V> {
         }
     }
 
-    private final TreeMap<Long, Run<V>> runsByStart = new TreeMap<>();
+    /** No run has IDs of two entries, and most entries insert one character, so a lookup seldom descends a tree. */
+    private final Map<Long, TreeMap<Long, Run<V>>> runsByOrigin = new HashMap<>();
+
     private final WorkCounter work;
+    private int runCount;
 
     IdMap(WorkCounter work) {
         this.work = work;
     }
 
     int getRunCount() {
-        return runsByStart.size();
+        return runCount;
     }
 
     @Nullable
     V get(long id) {
-        Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
-        return entry != null && id < entry.getValue().endId ? entry.getValue().value : null;
+        Run<V> run = findRun(runsByOrigin.get(Window.getOriginSeq(id)), id);
+        return run == null ? null : run.value;
     }
 
     /** Visits the runs that have a value, in ascending order. */
     void visitAll(RunVisitor<V> visitor) {
-        work.addUnits(runsByStart.size());
-        runsByStart.forEach((startId, run) -> visitor.visitRun(startId, run.endId, run.value));
+        work.addUnits(runCount);
+        long[] originSeqs = runsByOrigin.keySet().stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .toArray();
+        for (long originSeq : originSeqs) {
+            Objects.requireNonNull(runsByOrigin.get(originSeq))
+                    .forEach((startId, run) -> visitor.visitRun(startId, run.endId, run.value));
+        }
     }
 
     /** Visits all of {@code ids} in their order, also those without a value. */
@@ -56,9 +68,9 @@ final class IdMap<V> {
             long endId = ids.getRunEnd(index);
             for (long id = ids.getRunStart(index); id < endId; ) {
                 work.addUnits(1);
-                Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
-                Run<V> run = entry != null && id < entry.getValue().endId ? entry.getValue() : null;
-                long nextId = run == null ? findGapEnd(id, endId) : Math.min(run.endId, endId);
+                TreeMap<Long, Run<V>> runs = runsByOrigin.get(Window.getOriginSeq(id));
+                Run<V> run = findRun(runs, id);
+                long nextId = run == null ? findGapEnd(runs, id, endId) : Math.min(run.endId, endId);
                 visitor.visitRun(id, nextId, run == null ? null : run.value);
                 id = nextId;
             }
@@ -71,16 +83,23 @@ final class IdMap<V> {
             long endId = ids.getRunEnd(index);
             for (long id = ids.getRunStart(index); id < endId; ) {
                 work.addUnits(2);
-                id = updateFirstRun(id, endId, updater);
+                long originSeq = Window.getOriginSeq(id);
+                TreeMap<Long, Run<V>> runs = runsByOrigin.computeIfAbsent(originSeq, key -> new TreeMap<>());
+                runCount -= runs.size();
+                id = updateFirstRun(runs, id, endId, updater);
+                runCount += runs.size();
+                if (runs.isEmpty()) {
+                    runsByOrigin.remove(originSeq);
+                }
             }
         }
     }
 
     /** Returns the end of the run that it has updated. */
-    private long updateFirstRun(long id, long endId, RunUpdater<V> updater) {
+    private long updateFirstRun(TreeMap<Long, Run<V>> runsByStart, long id, long endId, RunUpdater<V> updater) {
         Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
         if (entry == null || entry.getValue().endId <= id) {
-            long gapEndId = findGapEnd(id, endId);
+            long gapEndId = findGapEnd(runsByStart, id, endId);
             V value = updater.updateRun(id, gapEndId, null);
             if (value != null) {
                 runsByStart.put(id, new Run<>(gapEndId, value));
@@ -110,8 +129,13 @@ final class IdMap<V> {
         return nextId;
     }
 
-    private long findGapEnd(long id, long endId) {
-        Long nextStartId = id + 1 == endId ? null : runsByStart.higherKey(id);
+    private @Nullable Run<V> findRun(@Nullable TreeMap<Long, Run<V>> runsByStart, long id) {
+        Map.Entry<Long, Run<V>> entry = runsByStart == null ? null : runsByStart.floorEntry(id);
+        return entry != null && id < entry.getValue().endId ? entry.getValue() : null;
+    }
+
+    private long findGapEnd(@Nullable TreeMap<Long, Run<V>> runsByStart, long id, long endId) {
+        Long nextStartId = runsByStart == null || id + 1 == endId ? null : runsByStart.higherKey(id);
         return nextStartId == null ? endId : Math.min(nextStartId, endId);
     }
 }

@@ -16,10 +16,11 @@ record Party(Client client, long editSeq, long seenSeq, long readableSeq, int sc
         return new Party(new Client(user, ""), 0, 0, 0, -1);
     }
 
-    /** Returns the later party of each client, up to {@link Conflict#MAX_USER_COUNT}, in the order of their first appearance. */
+    /** Returns the later party of each client, up to {@link Conflict#MAX_USER_COUNT}, in the order of their first appearance. A full list stays as it is: it gives no wordings. */
     static List<Party> mergeParties(List<Party> parties, List<Party> additions) {
         List<Party> merged = parties;
-        for (Party addition : parties == additions ? List.<Party>of() : additions) {
+        for (Party addition :
+                parties == additions || parties.size() == Conflict.MAX_USER_COUNT ? List.<Party>of() : additions) {
             int index = 0;
             while (index < merged.size() && !merged.get(index).hasClient(addition.client)) {
                 index++;
