@@ -88,7 +88,7 @@ final class CollisionRules {
         boolean[] isCrowded = {parties.size() > MAX_CHECKED_CLIENT_COUNT};
         if (!isCrowded[0]) {
             disputes.runs.visitRuns(
-                    hunk.ends,
+                    hunk.ends.concat(hunk.neighbors),
                     (startId, endId, dispute) -> isCrowded[0] |= dispute != null
                             && dispute.parties().size() > MAX_CHECKED_CLIENT_COUNT
                             && (parties.size() > 1 || dispute.seq() > hunk.action.seenSeq()));
