@@ -19,4 +19,9 @@ record Action(
         boolean isContinuation,
         List<Change> changes,
         IdList removed,
-        IdList formatted) {}
+        IdList formatted) {
+    /** Only an edit that is concurrent with another client's has missed anything, because the owner need not log other declarations. */
+    boolean hasMissed(long seq) {
+        return Math.min(seq, edit.foreignSeq) > seenSeq;
+    }
+}

@@ -91,7 +91,7 @@ final class CollisionRules {
                     hunk.ends.concat(hunk.neighbors),
                     (startId, endId, dispute) -> isCrowded[0] |= dispute != null
                             && dispute.parties().size() > MAX_CHECKED_CLIENT_COUNT
-                            && (parties.size() > 1 || dispute.seq() > hunk.action.seenSeq()));
+                            && (parties.size() > 1 || hunk.action.hasMissed(dispute.seq())));
         }
         return isCrowded[0];
     }
@@ -163,7 +163,7 @@ final class CollisionRules {
         return dispute != null
                 && origin != null
                 && origin.client == hunk.getEdit().client
-                && Math.min(dispute.firstSeq(), hunk.getEdit().foreignSeq) > hunk.action.seenSeq();
+                && hunk.action.hasMissed(dispute.firstSeq());
     }
 
     private boolean adjoinsDispute(Hunk hunk) {

@@ -80,7 +80,7 @@ final class Dismissals {
         Action action = declared.action();
         for (Hunk hunk : declared.hunks()) {
             // Otherwise the spaces in and around a retyped passage would keep its mark.
-            IdList separators = window.selectPresent(hunk.separators);
+            IdList separators = hunk.removed.isEmpty() ? IdList.EMPTY : window.selectPresent(hunk.separators);
             disputes.runs.visitRuns(separators, (startId, endId, dispute) -> {
                 IdList ids = IdList.fromRun(startId, (int) (endId - startId));
                 if (dispute != null
