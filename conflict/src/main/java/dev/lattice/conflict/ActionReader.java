@@ -12,8 +12,10 @@ import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.OutlineCodec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies declarations and originals against the log, and turns them into hunks. */
@@ -98,7 +100,11 @@ final class ActionReader {
     /** Returns the logged edits that the originals of {@code logged} declare on an earlier screen than before. */
     List<DeclaredAction> readOriginals(LoggedEdit logged, Edit reporter) {
         List<DeclaredAction> actions = new ArrayList<>(0);
+        Set<Edit> uncheckedEdits = new HashSet<>();
         for (Original original : logged.originals()) {
+            if (window.isOverBudget()) {
+                break;
+            }
             Client client =
                     original.clientId().isEmpty() ? reporter.client : new Client(logged.user(), original.clientId());
             long baseSeq = original.baseSeq();
@@ -109,7 +115,9 @@ final class ActionReader {
                 Edit edit = window.findEdit(client, clientSeq++);
                 Action known = edit == null ? null : edit.action;
                 if (edit != null && known != null && baseSeq < window.baseSeq) {
-                    actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.hunks, false));
+                    if (uncheckedEdits.add(edit)) {
+                        actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.hunks, false));
+                    }
                     continue;
                 }
                 Delta outline =

@@ -102,6 +102,7 @@ final class CollisionRules {
         // A user who cuts in one tab and pastes in another needs no time to see the cut.
         boolean isOwnMove =
                 hunk.getEdit().client.user().equals(rival.getEdit().client.user())
+                        && shared.containsAll(hunk.inserted)
                         && rival.removed.containsAll(hunk.inserted);
         IdList reverted = (isOwnMove
                         ? IdList.EMPTY
@@ -109,8 +110,7 @@ final class CollisionRules {
                 .concat(shared.intersect(rival.inserted).intersect(hunk.removed));
         IdList accepted = hunk.getEdit().dismissed;
         IdList rivalAccepted = rival.getEdit().dismissed;
-        if (!accepted.intersect(rival.removed).isEmpty()
-                || !rivalAccepted.intersect(hunk.removed).isEmpty()) {
+        if (accepted.overlaps(rival.removed) || rivalAccepted.overlaps(hunk.removed)) {
             disputes.addDispute(accepted.concat(rivalAccepted), LOST_CHANGE, false, parties);
         }
         boolean isEqualDeletion = !removed.isEmpty()
@@ -124,7 +124,10 @@ final class CollisionRules {
             disputeSuccessors(removed, parties);
         }
         boolean isOverridden = !(hunk.inserted.isEmpty() && rival.inserted.isEmpty())
-                && (removed.getLength() > MAX_WHITESPACE_LENGTH
+                && !removed.isEmpty()
+                && (mayBeMove(hunk)
+                        || mayBeMove(rival)
+                        || removed.getLength() > MAX_WHITESPACE_LENGTH
                         || !window.readText(removed, hunk.action.readableSeq()).isBlank());
         if (isOverridden) {
             disputes.addDispute(rival.inserted, LOST_CHANGE, false, parties);
@@ -148,8 +151,8 @@ final class CollisionRules {
         }
         boolean isInside =
                 other.screenEnds.getLength() == 2 && format.action.formatted().containsAll(other.screenEnds);
-        boolean extendsWord = !other.wordParts.intersect(shared).isEmpty();
-        boolean splitsLine = marksLines && !shared.intersect(other.lineEnd).isEmpty();
+        boolean extendsWord = other.wordParts.overlaps(shared);
+        boolean splitsLine = marksLines && shared.overlaps(other.lineEnd);
         boolean lacksFormat = isInside || extendsWord || splitsLine || !removed.isEmpty();
         disputes.addDispute(
                 lacksFormat ? other.inserted : shared.intersect(other.inserted), LOST_CHANGE, false, parties);

@@ -26,7 +26,7 @@ public final class ConflictDetector {
     public static final int MAX_WORD_LENGTH = 64;
 
     /** An edit that names an older version is marked without a check. */
-    static final int MAX_REPLAY_COUNT = 200_000;
+    static final int MAX_REPLAY_COUNT = 100_000;
 
     /** The limit for a version that only the source of a concurrent entry names. */
     private static final int MAX_INDIRECT_REPLAY_COUNT = 20_000;

@@ -1,7 +1,11 @@
 package dev.lattice.conflict;
 
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the {@link Window}. */
@@ -53,6 +57,9 @@ final class Edit {
 
     List<Hunk> hunks = List.of();
 
+    private @Nullable TreeMap<Integer, Attributes> formatsByOffset;
+    private @Nullable IdMap<Hunk> hunksByInsertedId;
+
     Edit(LoggedEdit logged, Client client, long foreignSeq) {
         seq = logged.seq();
         timeMillis = logged.timeMillis();
@@ -61,6 +68,32 @@ final class Edit {
         insertedText = delta.getInsertedText();
         this.client = client;
         this.foreignSeq = foreignSeq;
+    }
+
+    /** Returns the attributes of the inserted text {@code [start, end)}, which must not be empty. */
+    Collection<Attributes> listInsertFormats(int start, int end) {
+        if (formatsByOffset == null) {
+            formatsByOffset = new TreeMap<>();
+            int offset = 0;
+            for (Component component : delta.getComponents()) {
+                if (component.isInsert()) {
+                    formatsByOffset.put(offset, component.attributes());
+                    offset += component.length();
+                }
+            }
+        }
+        return formatsByOffset.subMap(formatsByOffset.floorKey(start), end).values();
+    }
+
+    /** Returns the hunk that inserts {@code id}, if any. */
+    @Nullable
+    Hunk findInsertion(long id, WorkCounter work) {
+        if (hunksByInsertedId == null) {
+            var map = new IdMap<Hunk>(work);
+            hunks.forEach(hunk -> map.updateRuns(hunk.inserted, (startId, endId, old) -> hunk));
+            hunksByInsertedId = map;
+        }
+        return hunksByInsertedId.get(id);
     }
 
     boolean isRepair() {

@@ -57,7 +57,7 @@ final class EditChecker {
 
     long estimateHeapBytes() {
         long entryCount = window.getHeadSeq() - window.baseSeq;
-        return 900 * entryCount + 100 * touches.getTouchCount() + 200L * disputes.runs.getRunCount() + 4 * textLength;
+        return 2000 * entryCount + 100 * touches.getTouchCount() + 200L * disputes.runs.getRunCount() + 4 * textLength;
     }
 
     /** Applies the next entry. */
@@ -161,7 +161,8 @@ final class EditChecker {
             List<Repetition> repetitions = duplicates.subList(firstIndex, nextIndex);
             IdList touched = hunk.listTouched();
             boolean mayRepeat = mode != Mode.REPLAY && (edit.conflictId != Edit.NO_CHOICE || !repetitions.isEmpty());
-            if (isChecked || mayRepeat) {
+            boolean isOverBudget = window.isOverBudget();
+            if ((isChecked || mayRepeat) && !isOverBudget) {
                 Collisions found = touches.findCollisions(hunk, touched);
                 Duplicate duplicate = mayRepeat && edit.seq == window.getHeadSeq()
                         ? repairs.findDuplicate(hunk, repetitions, found.collisions())
@@ -171,7 +172,7 @@ final class EditChecker {
                                 reach, addDisputes(hunk, found, repetitions, duplicate, equalHunks, action.isKnown()))
                         : reach;
             }
-            if (mode == Mode.CHECK && !action.isKnown()) {
+            if (mode == Mode.CHECK && (!action.isKnown() || (isChecked && isOverBudget))) {
                 rules.disputeHunk(hunk);
             }
             touches.addHunk(hunk, touched);
@@ -232,6 +233,9 @@ final class EditChecker {
         Edit edit = action.action().edit();
         List<Party> parties = List.of(Party.fromUser(edit.client.user()));
         for (Range range : references.markedRanges()) {
+            if (window.isOverBudget()) {
+                break;
+            }
             disputes.addDispute(
                     action.screen().slice(range.index(), range.index() + range.length()), LOST_CHANGE, false, parties);
         }

@@ -1,7 +1,6 @@
 package dev.lattice.conflict;
 
 import dev.lattice.ot.Attributes;
-import dev.lattice.ot.Component;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,19 +74,13 @@ final class Hunk {
 
     /** Returns whether the inserted text has each value of {@code change}. */
     boolean hasFormat(Attributes change) {
-        int insertOffset = screenChange == null ? 0 : screenChange.insertOffset();
-        int offset = 0;
-        for (Component component : getEdit().delta.getComponents()) {
-            if (component.isInsert()
-                    && offset < insertOffset + inserted.getLength()
-                    && offset + component.length() > insertOffset) {
-                Map<String, @Nullable Object> values = component.attributes().toMap();
-                if (!change.toMap().entrySet().stream()
-                        .allMatch(entry -> Objects.equals(values.get(entry.getKey()), entry.getValue()))) {
-                    return false;
-                }
+        int start = screenChange == null ? 0 : screenChange.insertOffset();
+        for (Attributes attributes : getEdit().listInsertFormats(start, start + inserted.getLength())) {
+            Map<String, @Nullable Object> values = attributes.toMap();
+            if (!change.toMap().entrySet().stream()
+                    .allMatch(entry -> Objects.equals(values.get(entry.getKey()), entry.getValue()))) {
+                return false;
             }
-            offset += component.isInsert() ? component.length() : 0;
         }
         return !change.isEmpty();
     }

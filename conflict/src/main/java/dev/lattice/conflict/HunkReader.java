@@ -28,7 +28,14 @@ final class HunkReader {
         }
     }
 
-    private record DeclaredHunk(Hunk hunk, Change change, Ends ends) {}
+    /** A deletion can become thousands of logged changes, whose characters the builders collect. */
+    private record DeclaredHunk(
+            Hunk hunk,
+            Change change,
+            Ends ends,
+            IdList.Builder loggedEnds,
+            IdList.Builder loggedNeighbors,
+            IdList.Builder newlines) {}
 
     private final Window window;
     private final Action action;
@@ -68,7 +75,8 @@ final class HunkReader {
         int end = change.getResultEndIndex();
         IdList left = lostNeighbor == null ? after.slice(start - 1, start) : lostNeighbor;
         Ends ends = readEnds(left, hunk.removed, hunk.inserted, after.slice(end, end + 1));
-        replacements.add(new DeclaredHunk(hunk, change, ends));
+        replacements.add(
+                new DeclaredHunk(hunk, change, ends, new IdList.Builder(), new IdList.Builder(), new IdList.Builder()));
         hunk.ends = ends.left.concat(ends.right);
         hunk.screenEnds = hunk.ends;
         hunk.screenChange = change;
@@ -134,14 +142,21 @@ final class HunkReader {
                     after.slice(start - 1, start), removed, after.slice(start, end), after.slice(end, end + 1));
             members.forEach(declared -> addLoggedEnds(declared, change, ends, after));
         }
+        for (DeclaredHunk declared : replacements) {
+            Hunk hunk = declared.hunk;
+            hunk.ends = hunk.ends.concat(declared.loggedEnds.build().subtract(hunk.ends));
+            hunk.newlines = declared.newlines.build();
+            addNeighbors(hunk, declared.loggedNeighbors.build().subtract(hunk.neighbors), false);
+        }
     }
 
     private void addLoggedEnds(DeclaredHunk declared, Change logged, Ends ends, IdRope after) {
         Hunk hunk = declared.hunk;
         hunk.loggedChanges.add(logged);
-        hunk.ends = hunk.ends.concat(ends.left.concat(ends.right).subtract(hunk.ends));
-        addNeighbors(hunk, ends.touchesLeft() ? ends.left.subtract(hunk.neighbors) : IdList.EMPTY, false);
-        addNeighbors(hunk, ends.touchesRight() ? ends.right.subtract(hunk.neighbors) : IdList.EMPTY, false);
+        declared.loggedEnds.addAll(ends.left).addAll(ends.right);
+        declared.loggedNeighbors
+                .addAll(ends.touchesLeft() ? ends.left : IdList.EMPTY)
+                .addAll(ends.touchesRight() ? ends.right : IdList.EMPTY);
         // Transformation can merge two hunks, so the ends are those of this hunk's own text.
         int start = logged.resultIndex();
         int end = logged.getResultEndIndex();
@@ -154,24 +169,30 @@ final class HunkReader {
             hunk.loggedIndex = start;
         }
         if (!declared.ends.skipsLeft) {
-            addNewline(hunk, declared.ends.left, declared.ends.startsLine, after.slice(start - 1, start));
+            addNewline(declared, declared.ends.left, declared.ends.startsLine, after.slice(start - 1, start));
         }
         if (!declared.ends.skipsRight) {
-            addNewline(hunk, declared.ends.right, declared.ends.endsLine, after.slice(end, end + 1));
+            addNewline(declared, declared.ends.right, declared.ends.endsLine, after.slice(end, end + 1));
         }
     }
 
-    private void addNewline(Hunk hunk, IdList declaredEnd, boolean isDeclaredNewline, IdList loggedEnd) {
+    private void addNewline(DeclaredHunk declared, IdList declaredEnd, boolean isDeclaredNewline, IdList loggedEnd) {
         if (!declaredEnd.equals(loggedEnd) && isDeclaredNewline != isNewline(loggedEnd)) {
-            hunk.newlines = hunk.newlines.concat(isDeclaredNewline ? declaredEnd : loggedEnd);
+            declared.newlines.addAll(isDeclaredNewline ? declaredEnd : loggedEnd);
         }
     }
 
     private void addNeighbors(Hunk hunk, IdList ids, boolean isWord) {
         hunk.neighbors = hunk.neighbors.concat(ids);
         hunk.wordParts = isWord ? hunk.wordParts.concat(ids) : hunk.wordParts;
-        if (!isWord && !ids.isEmpty() && isSeparator(readText(ids).charAt(0))) {
-            hunk.separators = hunk.separators.concat(ids);
+        if (!isWord && !ids.isEmpty()) {
+            var separators = new IdList.Builder().addAll(hunk.separators);
+            String text = readText(ids);
+            long[] characters = ids.toArray();
+            for (int index = 0; index < characters.length; index++) {
+                separators.addRun(characters[index], characters[index] + (isSeparator(text.charAt(index)) ? 1 : 0));
+            }
+            hunk.separators = separators.build();
         }
     }
 

@@ -94,6 +94,11 @@ final class IdList {
         return (countBoundsThrough(getSortedBounds(), id) & 1) == 1;
     }
 
+    /** Takes time by the runs of the shorter list. */
+    boolean overlaps(IdList other) {
+        return !(bounds.length <= other.bounds.length ? intersect(other) : other.intersect(this)).isEmpty();
+    }
+
     /** Takes time by the runs of {@code other}, which must not repeat an ID. */
     boolean containsAll(IdList other) {
         return other.length <= length && other.subtract(this).isEmpty();

@@ -21,6 +21,8 @@ final class Window {
 
     private static final int VERSION_INTERVAL = 16;
 
+    private static final long MAX_ENTRY_WORK_UNITS = 30_000_000;
+
     private record EditId(Client client, long clientSeq) {}
 
     final long baseSeq;
@@ -35,6 +37,7 @@ final class Window {
 
     private final Map<Client, Edit> lastEdits = new HashMap<>();
     private IdRope head;
+    private long maxUnitCount;
 
     /** {@code content} is version {@code baseSeq}, and follows the head from now on. */
     Window(long baseSeq, Document content, WorkCounter work) {
@@ -82,13 +85,7 @@ final class Window {
     Hunk findInsertion(long id) {
         Removal removal = removals.get(id);
         Edit edit = removal == null ? findEdit(getOriginSeq(id)) : removal.returnEdit();
-        for (Hunk hunk : edit == null ? List.<Hunk>of() : edit.hunks) {
-            work.addUnits(1);
-            if (hunk.inserted.contains(id)) {
-                return hunk;
-            }
-        }
-        return null;
+        return edit == null || edit.hunks.isEmpty() ? null : edit.findInsertion(id, work);
     }
 
     /** Returns the screen of the author of {@code edit} after it. Without a collision, the result of the entry stands in for an old one. */
@@ -115,6 +112,7 @@ final class Window {
         long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
         var edit = new Edit(logged, client, foreignSeq);
         edits.add(edit);
+        maxUnitCount = work.getUnitCount() + MAX_ENTRY_WORK_UNITS;
         Edit lastOwnEdit = lastEdits.put(client, edit);
         if (lastOwnEdit != null) {
             lastOwnEdit.nextOwnEdit = edit;
@@ -158,11 +156,11 @@ final class Window {
         }
     }
 
-    /** Returns the characters at an address that {@code client} declares, or null if the window does not have them. */
+    /** Returns the characters at an address that {@code client} declares, or null if the window does not have them or the entry {@link #isOverBudget}. */
     @Nullable
     IdList resolveAddress(Address address, Client client) {
         int end = address.index() + address.length();
-        if (address.seq() < baseSeq || address.seq() >= getHeadSeq()) {
+        if (isOverBudget() || address.seq() < baseSeq || address.seq() >= getHeadSeq()) {
             return null;
         }
         IdList ids;
@@ -176,6 +174,11 @@ final class Window {
         }
         work.addUnits(1 + ids.getRunCount());
         return ids.getLength() == address.length() ? ids : null;
+    }
+
+    /** Returns whether the head entry has cost so much that the rest of it must be marked without a check. */
+    boolean isOverBudget() {
+        return work.getUnitCount() > maxUnitCount;
     }
 
     boolean isPresent(long id) {

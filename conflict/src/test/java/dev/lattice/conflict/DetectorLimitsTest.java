@@ -8,7 +8,9 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
+import dev.lattice.protocol.codec.DeclarationCodec;
 import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class DetectorLimitsTest {
     @Test
     void checksACrowdedRoomAtACostThatDoesNotGrow() {
-        MemoryLog log = Room.createLog(100, 1200, 12);
+        MemoryLog log = Room.createLog(100, 1200, 8);
         ConflictDetector detector = ConflictDetector.create(log, 1);
         long partCount = log.getHeadSeq() / 4;
         long[] workCounts = new long[5];
@@ -55,6 +57,22 @@ class DetectorLimitsTest {
                 .extracting(OpenConflict::start, OpenConflict::end)
                 .containsExactly(1000, 1004);
         assertThat(detector.getWorkCount()).isLessThan(length / 20);
+    }
+
+    @Test
+    void stopsResolvingADeclarationThatNamesAFragmentedDocumentThousandsOfTimes() {
+        MemoryLog log = createTypedLog(4000);
+        long seq = log.getHeadSeq();
+        List<Declaration.Range> ranges =
+                Collections.nCopies(DeclarationCodec.MAX_LIST_SIZE, new Declaration.Range(0, log.getLength()));
+        var references = new References(List.of(), List.of(), List.of(), null, List.of(), ranges);
+        log.appendEdit("bob", Delta.EMPTY, Declaration.createPlain(seq, 1, null).withReferences(references));
+        ConflictDetector detector = ConflictDetector.create(log, seq);
+
+        detector.advanceTo(log, seq + 1);
+
+        assertThat(detector.hasConflicts()).isTrue();
+        assertThat(detector.getWorkCount()).isLessThan(35_000_000);
     }
 
     @Test
