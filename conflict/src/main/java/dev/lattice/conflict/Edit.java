@@ -37,15 +37,19 @@ final class Edit {
     @Nullable
     IdRope screenBefore;
 
-    @Nullable
-    Edit nextOwnEdit;
+    @Nullable Edit previousOwnEdit;
+
+@Nullable Edit nextOwnEdit;
 
     boolean isParty;
 
     /** Whether it is one key, continues a run of keys, or corrects what its client has just typed. */
     boolean isTyping;
 
-    /** The conflict in which it may choose a wording, or 0 for any. */
+    /** For a key, the neighbors that the first key of its run had seen. They count as seen if an undo and a redo replace them. */
+IdList runNeighbors = IdList.EMPTY;
+
+/** The conflict in which it may choose a wording, or 0 for any. */
     long conflictId = NO_CHOICE;
 
     /** What its dismissals accept. */

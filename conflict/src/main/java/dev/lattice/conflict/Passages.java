@@ -114,7 +114,7 @@ final class Passages {
                 findBoundary(passage.start(), -1), last == null ? 0 : Math.min(last.outerEnd(), passage.start()));
         int end = findBoundary(passage.end(), 1);
         passage = new Passage(passage.id(), passage.lastSeq(), start, start, end, end, passage.parties());
-        if (last != null && !isLastExact && hasOnlySpaces(last.end(), start)) {
+        if (last != null && !isLastExact && hasOnlySpaces(/* gapStart= */ last.end(), /* gapEnd= */ start)) {
             passages.set(passages.size() - 1, last.extendThrough(passage));
         } else {
             passages.add(passage);
@@ -145,9 +145,8 @@ final class Passages {
         return splitsPair ? boundary + step : boundary;
     }
 
-    private boolean hasOnlySpaces(int start, int end) {
-        return end - start <= ConflictDetector.MAX_WORD_LENGTH
-                && readText(start, end).chars().allMatch(unit -> unit == ' ');
+    private boolean hasOnlySpaces(int gapStart, int gapEnd) {
+return gapEnd - gapStart <= ConflictDetector.MAX_WORD_LENGTH && readText(gapStart, gapEnd).chars().allMatch(unit -> unit == ' ');
     }
 
     /** A passage of separators alone keeps them. */

@@ -222,10 +222,8 @@ final class WrittenText {
                     && !hunk.getEdit().isRepair()
                     && author.hasReturned()
                     && author.inserted.containsAll(fragment.ids());
-            if (!isMoved
-                    && window.selectSeen(fragment.ids(), action.edit(), action.seenSeq())
-                                    .getLength()
-                            == fragment.ids().getLength()) {
+            IdList ids = fragment.ids().subtract(action.edit().runNeighbors);
+if (!isMoved && window.selectSeen(ids, action.edit(), action.seenSeq()).getLength() == ids.getLength()) {
                 writtenHashes.add(fragment.hash());
             }
         }

@@ -1,5 +1,7 @@
 package dev.lattice.conflict;
 
+import java.util.stream.Collectors;
+
 import dev.lattice.conflict.SafetyOracle.FamilyEvent;
 import dev.lattice.conflict.SafetyOracle.UserAction;
 import dev.lattice.conflict.Tagged.Tag;
@@ -52,6 +54,7 @@ final class SimulatedEditor {
     private final class Intent {
         long seenSeq = client.getSeenSeq();
         boolean isKey;
+Set<Integer> runFamilies = Set.of();
         boolean isContinuation;
         List<Located> sources = List.of();
         Step undoneStep = new Step();
@@ -65,7 +68,8 @@ final class SimulatedEditor {
         OpenConflict dismissed;
     }
 
-    private record Run(long seenSeq, long timeMillis, boolean hasInserted) {}
+    /** {@code families} are those of the characters around its first key. */
+private record Run(long seenSeq, long timeMillis, boolean hasInserted, Set<Integer> families) {}
 
     final SimulatedClient client;
     final List<Step> undoStack = new ArrayList<>();
@@ -144,13 +148,24 @@ final class SimulatedEditor {
         if (run != null && owner.nowMillis - run.timeMillis < RUN_PAUSE_MILLIS) {
             intent.seenSeq = run.seenSeq;
             intent.isContinuation = run.hasInserted && index == caret;
-        }
+intent.runFamilies = run.families;
+} else if (owner.isChecked) {
+intent.runFamilies = listSeenFamilies(index, intent.seenSeq);
+}
         intent.lostNeighbor = lostNeighbor != null && lostNeighbor.seq() >= intent.seenSeq ? lostNeighbor : null;
         submitEdit(
                 Delta.builder().retain(index).insert(text).delete(caret - index).build(), intent);
         caret = index + text.length();
-        run = new Run(intent.seenSeq, owner.nowMillis, !text.isEmpty());
-    }
+        run = new Run(intent.seenSeq, owner.nowMillis, !text.isEmpty(), intent.runFamilies);
+}
+
+/** Returns the families of the seen characters from the space before {@code index} through the space after it. */
+private Set<Integer> listSeenFamilies(int index, long seenSeq) {
+String text = getText();
+int end = text.indexOf(' ', index + 1);
+return client.getScreen().subList(Math.max(0, text.lastIndexOf(' ', index - 2)), end < 0 ? text.length() : end + 1).stream()
+.filter(character -> character.tag().seq <= seenSeq).map(character -> character.tag().family).collect(Collectors.toSet());
+}
 
     void submitEdit(Delta delta) {
         submitEdit(delta, new Intent());
@@ -378,7 +393,7 @@ final class SimulatedEditor {
     }
 
     private UserAction describeAction(Delta delta, List<Tagged> before, List<Tagged> after, Intent intent) {
-        var actions = new UserActions(client.name, intent.seenSeq, before, after);
+        var actions = new UserActions(client.name, intent.seenSeq, intent.runFamilies, before, after);
         List<Key> keys = new ArrayList<>();
         if (intent.lostNeighbor == null) {
             keys.addAll(actions.listWrittenKeys(intent.oldKeys));

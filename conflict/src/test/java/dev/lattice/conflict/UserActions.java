@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Describes one action of a user to the {@link SafetyOracle}, from the screens before and after it. */
-record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged> after) {
+record UserActions(String client, long seenSeq, Set<Integer> runFamilies, List<Tagged> before, List<Tagged> after) {
     static Set<Key> listKeys(List<Tagged> text) {
         return TaggedFragments.listFragments(text).stream().map(Fragment::key).collect(Collectors.toSet());
     }
@@ -31,7 +31,7 @@ record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged
 
     /** Returns what a typist writes without the keys of other typists that have just appeared. */
     List<Key> listTypedKeys(Set<Key> oldKeys) {
-        var typed = new UserActions(client, seenSeq, removeUnseenKeys(before), removeUnseenKeys(after));
+        var typed = new UserActions(client, seenSeq, runFamilies, removeUnseenKeys(before), removeUnseenKeys(after));
         return typed.listWrittenKeys(oldKeys);
     }
 
@@ -91,7 +91,7 @@ record UserActions(String client, long seenSeq, List<Tagged> before, List<Tagged
     }
 
     private boolean isSeen(Tagged character) {
-        return character.tag().client.equals(client) || character.tag().seq <= seenSeq || character.value() == '\n';
+        return character.tag().client.equals(client) || character.tag().seq <= seenSeq || runFamilies.contains(character.tag().family) || character.value() == '\n';
     }
 
     private boolean isRevived(Tagged character) {
