@@ -258,7 +258,7 @@ it.for<[deleted: string, keys: string, expected: string]>([
   expect(await scenario.readOutcome()).toEqual({ text: expected, marks: [expect.any(String)] });
 });
 
-it.fails("an undo and its redo leave no mark in a phrase in which another user is typing", async () => {
+it("an undo and its redo leave no mark in a phrase in which another user is typing", async () => {
   const scenario = await Scenario.open("It is valid.\n");
   await scenario.runSteps("alice valid[| for all goods]");
   void scenario.typeKeys("bob", 20, "finished ", 200);

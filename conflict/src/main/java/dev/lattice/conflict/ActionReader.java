@@ -215,11 +215,17 @@ final class ActionReader {
         edit.action = action;
         edit.screenBefore = screen;
         edit.isTyping = references.sources().isEmpty() && isTyping(action, hunks);
-if (edit.isTyping) {
-Edit previous = edit.previousOwnEdit;
-boolean isInRun = previous != null && previous.isTyping && previous.action != null && previous.action.seenSeq() == action.seenSeq() && previous.hunks.get(0).findNextKey() != null;
-edit.runNeighbors = previous != null && isInRun ? previous.runNeighbors : window.selectSeen(hunks.get(0).neighbors, edit, action.seenSeq());
-}
+        if (edit.isTyping) {
+            Edit previous = edit.previousOwnEdit;
+            boolean isInRun = previous != null
+                    && previous.isTyping
+                    && previous.action != null
+                    && previous.action.seenSeq() == action.seenSeq()
+                    && previous.hunks.get(0).findNextKey() != null;
+            edit.runNeighbors = previous != null && isInRun
+                    ? previous.runNeighbors
+                    : window.selectSeen(hunks.get(0).neighbors, edit, action.seenSeq());
+        }
         return new DeclaredAction(action, screen, hunks, action.seenSeq() >= window.baseSeq);
     }
 

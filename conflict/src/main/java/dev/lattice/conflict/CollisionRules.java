@@ -99,14 +99,8 @@ final class CollisionRules {
     /** Returns whether the inserted text of {@code hunk} replaces what {@code rival} has changed too. */
     private boolean disputeLostChanges(Hunk hunk, Hunk rival, IdList shared, List<Party> parties) {
         IdList removed = shared.intersect(hunk.removed).intersect(rival.removed);
-        // A user who cuts in one tab and pastes in another needs no time to see the cut.
-        boolean isOwnMove =
-                hunk.getEdit().client.user().equals(rival.getEdit().client.user())
-                        && shared.containsAll(hunk.inserted)
-                        && rival.removed.containsAll(hunk.inserted);
-        IdList reverted = (isOwnMove
-                        ? IdList.EMPTY
-                        : shared.intersect(hunk.inserted).intersect(rival.removed))
+        IdList reverted = shared.intersect(hunk.inserted)
+                .intersect(rival.removed)
                 .concat(shared.intersect(rival.inserted).intersect(hunk.removed));
         IdList accepted = hunk.getEdit().dismissed;
         IdList rivalAccepted = rival.getEdit().dismissed;

@@ -37,9 +37,11 @@ final class Edit {
     @Nullable
     IdRope screenBefore;
 
-    @Nullable Edit previousOwnEdit;
+    @Nullable
+    Edit previousOwnEdit;
 
-@Nullable Edit nextOwnEdit;
+    @Nullable
+    Edit nextOwnEdit;
 
     boolean isParty;
 
@@ -47,9 +49,9 @@ final class Edit {
     boolean isTyping;
 
     /** For a key, the neighbors that the first key of its run had seen. They count as seen if an undo and a redo replace them. */
-IdList runNeighbors = IdList.EMPTY;
+    IdList runNeighbors = IdList.EMPTY;
 
-/** The conflict in which it may choose a wording, or 0 for any. */
+    /** The conflict in which it may choose a wording, or 0 for any. */
     long conflictId = NO_CHOICE;
 
     /** What its dismissals accept. */

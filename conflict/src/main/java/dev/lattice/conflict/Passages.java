@@ -146,7 +146,8 @@ final class Passages {
     }
 
     private boolean hasOnlySpaces(int gapStart, int gapEnd) {
-return gapEnd - gapStart <= ConflictDetector.MAX_WORD_LENGTH && readText(gapStart, gapEnd).chars().allMatch(unit -> unit == ' ');
+        return gapEnd - gapStart <= ConflictDetector.MAX_WORD_LENGTH
+                && readText(gapStart, gapEnd).chars().allMatch(unit -> unit == ' ');
     }
 
     /** A passage of separators alone keeps them. */

@@ -113,11 +113,28 @@ final class Touches {
                 touch = touch.older;
             }
         });
+        sharedByRival.keySet().removeIf(rival -> isOwnCut(rival, hunk));
+        unseenDeletions.removeIf(rival -> isOwnCut(rival, hunk));
         List<Collision> collisions = new ArrayList<>(sharedByRival.size());
         sharedByRival.forEach((rival, shared) -> collisions.add(
-                new Collision(isHiddenFrom(rival, action) ? rival.redactNeighbors() : rival, shared.build())));
+                new Collision(isHiddenFrom(rival, action) ? redactRival(rival, action) : rival, shared.build())));
         collisions.sort(Comparator.comparingLong(collision -> collision.rival.getEdit().seq));
         return new Collisions(collisions, List.copyOf(unseenDeletions), isComplete[0]);
+    }
+
+    /** A user who cuts in one tab and pastes in another needs no time to see the cut. */
+    private static boolean isOwnCut(Hunk rival, Hunk hunk) {
+        return hunk.hasReturned()
+                && rival.getEdit().client.user().equals(hunk.getEdit().client.user())
+                && rival.removed.containsAll(hunk.inserted);
+    }
+
+    private Hunk redactRival(Hunk rival, Action action) {
+        Hunk redacted = rival.redactNeighbors();
+        if (!rival.lineEnd.isEmpty() && !hasHiddenText(rival, action.readableSeq())) {
+            redacted.lineEnd = rival.lineEnd.intersect(rival.ends);
+        }
+        return redacted;
     }
 
     private boolean isUnseenDeletion(Hunk rival, Action action) {

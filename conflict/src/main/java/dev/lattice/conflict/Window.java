@@ -116,7 +116,7 @@ final class Window {
         Edit lastOwnEdit = lastEdits.put(client, edit);
         if (lastOwnEdit != null) {
             lastOwnEdit.nextOwnEdit = edit;
-edit.previousOwnEdit = lastOwnEdit;
+            edit.previousOwnEdit = lastOwnEdit;
         }
 
         editsById.put(new EditId(client, logged.clientSeq()), edit);

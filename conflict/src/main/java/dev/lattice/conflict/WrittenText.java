@@ -5,6 +5,7 @@ import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.ot.WordBoundaries;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,7 +65,9 @@ final class WrittenText {
                 hasFault = true;
             } else if (endsFaults) {
                 // Text that returns keeps its faults, so the undo of a choice opens its conflict again.
-                long lastSeq = found.unseenDeletions().isEmpty() ? Long.MAX_VALUE : hunk.action.seenSeq();
+                long lastSeq = found.unseenDeletions().isEmpty() || isOwnTriple(fragment)
+                        ? Long.MAX_VALUE
+                        : hunk.action.seenSeq();
                 disputes.removeFault(
                         fragment.marked().subtract(edit.inserted),
                         fragment.fault(),
@@ -72,6 +75,17 @@ final class WrittenText {
             }
         }
         return hasFault;
+    }
+
+    private boolean isOwnTriple(Fragment fragment) {
+        return fragment.fault() == Dispute.UNWRITTEN_TRIPLE
+                && fragment.ids().getLength() == 3
+                && Arrays.stream(fragment.ids().toArray()).allMatch(id -> {
+                    Edit origin = window.findEdit(Window.getOriginSeq(id));
+                    return origin != null
+                            && origin.client == hunk.getEdit().client
+                            && origin.seq > hunk.action.seenSeq();
+                });
     }
 
     /** Returns whether the edit is one change, around which the log has the characters that its screen had. */
@@ -223,7 +237,8 @@ final class WrittenText {
                     && author.hasReturned()
                     && author.inserted.containsAll(fragment.ids());
             IdList ids = fragment.ids().subtract(action.edit().runNeighbors);
-if (!isMoved && window.selectSeen(ids, action.edit(), action.seenSeq()).getLength() == ids.getLength()) {
+            if (!isMoved
+                    && window.selectSeen(ids, action.edit(), action.seenSeq()).getLength() == ids.getLength()) {
                 writtenHashes.add(fragment.hash());
             }
         }

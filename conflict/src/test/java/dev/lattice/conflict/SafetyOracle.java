@@ -1,7 +1,7 @@
 package dev.lattice.conflict;
 
 import dev.lattice.conflict.TaggedFragments.Fragment;
-import dev.lattice.conflict.TaggedFragments.Key;
+import dev.lattice.conflict.TaggedFragments.FragmentKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +36,7 @@ final class SafetyOracle {
     /** What the oracle learns from the screens before and after one action of a user. */
     record UserAction(
             long seenSeq,
-            List<Key> writtenKeys,
+            List<FragmentKey> writtenKeys,
             List<FamilyEvent> events,
             long marksSeq,
             List<Integer> dismissedFamilies) {}
@@ -53,8 +53,8 @@ final class SafetyOracle {
 
     private static final String GAP_IN_FORMAT = "gap in format";
 
-    private final Set<Key> writtenKeys = new HashSet<>();
-    private final Set<Key> optionalKeys = new HashSet<>();
+    private final Set<FragmentKey> writtenKeys = new HashSet<>();
+    private final Set<FragmentKey> optionalKeys = new HashSet<>();
     private final Map<Integer, List<LoggedEvent>> eventsByFamily = new HashMap<>();
     private final Map<Integer, FamilyFault> faultsByFamily = new HashMap<>();
     private final Set<Integer> acceptedFamilies = new HashSet<>();
@@ -125,7 +125,7 @@ final class SafetyOracle {
     }
 
     /** A user who restores a version has chosen its text. */
-    void tolerateKeys(Set<Key> keys) {
+    void tolerateKeys(Set<FragmentKey> keys) {
         optionalKeys.addAll(keys);
     }
 

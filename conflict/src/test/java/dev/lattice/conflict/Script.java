@@ -126,21 +126,7 @@ final class Script {
         return this;
     }
 
-    /** Lets {@code b} type while {@code a} undoes its last step before one key and redoes it before a later one. */
-Script typeThroughUndo(String pattern, String keys, int undoKeyIndex, int redoKeyIndex) {
-a.client.reconnect();
-List<Runnable> queue = List.copyOf(queueKeys(b, pattern, keys));
-for (int index = 0; index < queue.size(); index++) {
-if (index == undoKeyIndex || index == redoKeyIndex) {
-a.applyStep(index == undoKeyIndex);
-}
-queue.get(index).run();
-Schedule.advanceTime(owner, List.of(a, b), 200);
-}
-return this;
-}
-
-private Deque<Runnable> queueKeys(SimulatedEditor editor, String pattern, String keys) {
+    private Deque<Runnable> queueKeys(SimulatedEditor editor, String pattern, String keys) {
         Deque<Runnable> queue = new ArrayDeque<>();
         int[] range = findRange(editor, pattern);
         editor.client.reconnect();

@@ -1,11 +1,9 @@
 package dev.lattice.conflict;
 
-import java.util.stream.Collectors;
-
 import dev.lattice.conflict.SafetyOracle.FamilyEvent;
 import dev.lattice.conflict.SafetyOracle.UserAction;
 import dev.lattice.conflict.Tagged.Tag;
-import dev.lattice.conflict.TaggedFragments.Key;
+import dev.lattice.conflict.TaggedFragments.FragmentKey;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
@@ -19,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,7 @@ final class SimulatedEditor {
     /** What an undo needs. */
     private static final class Step {
         long seenSeq;
-        Set<Key> oldKeys = Set.of();
+        Set<FragmentKey> oldKeys = Set.of();
         final List<RemovedRun> removedRuns = new ArrayList<>();
         final Set<Tag> insertedTags = new LinkedHashSet<>();
         final Map<Tag, Boolean> previousFormats = new HashMap<>();
@@ -54,11 +53,11 @@ final class SimulatedEditor {
     private final class Intent {
         long seenSeq = client.getSeenSeq();
         boolean isKey;
-Set<Integer> runFamilies = Set.of();
+        Set<Integer> runFamilies = Set.of();
         boolean isContinuation;
         List<Located> sources = List.of();
         Step undoneStep = new Step();
-        Set<Key> oldKeys = Set.of();
+        Set<FragmentKey> oldKeys = Set.of();
         List<Step> stack = undoStack;
 
         @Nullable
@@ -69,7 +68,7 @@ Set<Integer> runFamilies = Set.of();
     }
 
     /** {@code families} are those of the characters around its first key. */
-private record Run(long seenSeq, long timeMillis, boolean hasInserted, Set<Integer> families) {}
+    private record Run(long seenSeq, long timeMillis, boolean hasInserted, Set<Integer> families) {}
 
     final SimulatedClient client;
     final List<Step> undoStack = new ArrayList<>();
@@ -148,24 +147,29 @@ private record Run(long seenSeq, long timeMillis, boolean hasInserted, Set<Integ
         if (run != null && owner.nowMillis - run.timeMillis < RUN_PAUSE_MILLIS) {
             intent.seenSeq = run.seenSeq;
             intent.isContinuation = run.hasInserted && index == caret;
-intent.runFamilies = run.families;
-} else if (owner.isChecked) {
-intent.runFamilies = listSeenFamilies(index, intent.seenSeq);
-}
+            intent.runFamilies = run.families;
+        } else if (owner.isChecked) {
+            intent.runFamilies = listSeenFamilies(index, intent.seenSeq);
+        }
         intent.lostNeighbor = lostNeighbor != null && lostNeighbor.seq() >= intent.seenSeq ? lostNeighbor : null;
         submitEdit(
                 Delta.builder().retain(index).insert(text).delete(caret - index).build(), intent);
         caret = index + text.length();
         run = new Run(intent.seenSeq, owner.nowMillis, !text.isEmpty(), intent.runFamilies);
-}
+    }
 
-/** Returns the families of the seen characters from the space before {@code index} through the space after it. */
-private Set<Integer> listSeenFamilies(int index, long seenSeq) {
-String text = getText();
-int end = text.indexOf(' ', index + 1);
-return client.getScreen().subList(Math.max(0, text.lastIndexOf(' ', index - 2)), end < 0 ? text.length() : end + 1).stream()
-.filter(character -> character.tag().seq <= seenSeq).map(character -> character.tag().family).collect(Collectors.toSet());
-}
+    /** Returns the families of the seen characters from the space before {@code index} through the space after it. */
+    private Set<Integer> listSeenFamilies(int index, long seenSeq) {
+        String text = getText();
+        int end = text.indexOf(' ', index + 1);
+        return client
+                .getScreen()
+                .subList(Math.max(0, text.lastIndexOf(' ', index - 2)), end < 0 ? text.length() : end + 1)
+                .stream()
+                .filter(character -> character.tag().seq <= seenSeq)
+                .map(character -> character.tag().family)
+                .collect(Collectors.toSet());
+    }
 
     void submitEdit(Delta delta) {
         submitEdit(delta, new Intent());
@@ -271,7 +275,7 @@ return client.getScreen().subList(Math.max(0, text.lastIndexOf(' ', index - 2)),
         intent.seenSeq = client.seq;
         intent.sources = sources;
         intent.oldKeys = UserActions.listKeys(version);
-        Set<Key> restoredKeys = new HashSet<>(intent.oldKeys);
+        Set<FragmentKey> restoredKeys = new HashSet<>(intent.oldKeys);
         restoredKeys.removeAll(UserActions.listKeys(screen));
         owner.oracle.tolerateKeys(restoredKeys);
         submitEdit(delta.build(), intent);
@@ -394,7 +398,7 @@ return client.getScreen().subList(Math.max(0, text.lastIndexOf(' ', index - 2)),
 
     private UserAction describeAction(Delta delta, List<Tagged> before, List<Tagged> after, Intent intent) {
         var actions = new UserActions(client.name, intent.seenSeq, intent.runFamilies, before, after);
-        List<Key> keys = new ArrayList<>();
+        List<FragmentKey> keys = new ArrayList<>();
         if (intent.lostNeighbor == null) {
             keys.addAll(actions.listWrittenKeys(intent.oldKeys));
             keys.addAll(

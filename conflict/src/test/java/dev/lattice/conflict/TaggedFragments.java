@@ -13,9 +13,9 @@ final class TaggedFragments {
 
     private static final int LINE_END = -1;
 
-    record Key(boolean isWord, List<Integer> families) {}
+    record FragmentKey(boolean isWord, List<Integer> families) {}
 
-    record Fragment(Key key, int start, int end) {}
+    record Fragment(FragmentKey key, int start, int end) {}
 
     private TaggedFragments() {}
 
@@ -23,7 +23,7 @@ final class TaggedFragments {
         List<Fragment> fragments = new ArrayList<>();
         for (int index = 0; index < text.size(); index++) {
             if (text.get(index).value() != '\n') {
-                var key = new Key(
+                var key = new FragmentKey(
                         false, List.of(getFamily(text, index - 1), getFamily(text, index), getFamily(text, index + 1)));
                 fragments.add(new Fragment(key, Math.max(0, index - 1), index + 2));
             }
@@ -31,7 +31,7 @@ final class TaggedFragments {
         for (Matcher word = WORD.matcher(Tagged.joinValues(text)); word.find(); ) {
             List<Integer> families = new ArrayList<>();
             text.subList(word.start(), word.end()).forEach(character -> families.add(character.tag().family));
-            fragments.add(new Fragment(new Key(true, families), word.start(), word.end()));
+            fragments.add(new Fragment(new FragmentKey(true, families), word.start(), word.end()));
         }
         return fragments;
     }

@@ -2,7 +2,7 @@ package dev.lattice.conflict;
 
 import dev.lattice.conflict.SafetyOracle.FamilyEvent;
 import dev.lattice.conflict.TaggedFragments.Fragment;
-import dev.lattice.conflict.TaggedFragments.Key;
+import dev.lattice.conflict.TaggedFragments.FragmentKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -10,14 +10,14 @@ import java.util.stream.Collectors;
 
 /** Describes one action of a user to the {@link SafetyOracle}, from the screens before and after it. */
 record UserActions(String client, long seenSeq, Set<Integer> runFamilies, List<Tagged> before, List<Tagged> after) {
-    static Set<Key> listKeys(List<Tagged> text) {
+    static Set<FragmentKey> listKeys(List<Tagged> text) {
         return TaggedFragments.listFragments(text).stream().map(Fragment::key).collect(Collectors.toSet());
     }
 
     /** Returns the new fragments of characters that the user had seen, apart from those that return as they were in {@code oldKeys}. */
-    List<Key> listWrittenKeys(Set<Key> oldKeys) {
-        Set<Key> beforeKeys = listKeys(before);
-        List<Key> keys = new ArrayList<>();
+    List<FragmentKey> listWrittenKeys(Set<FragmentKey> oldKeys) {
+        Set<FragmentKey> beforeKeys = listKeys(before);
+        List<FragmentKey> keys = new ArrayList<>();
         for (Fragment fragment : TaggedFragments.listFragments(after)) {
             List<Tagged> characters = after.subList(fragment.start(), fragment.end());
             boolean isOld = beforeKeys.contains(fragment.key())
@@ -30,13 +30,13 @@ record UserActions(String client, long seenSeq, Set<Integer> runFamilies, List<T
     }
 
     /** Returns what a typist writes without the keys of other typists that have just appeared. */
-    List<Key> listTypedKeys(Set<Key> oldKeys) {
+    List<FragmentKey> listTypedKeys(Set<FragmentKey> oldKeys) {
         var typed = new UserActions(client, seenSeq, runFamilies, removeUnseenKeys(before), removeUnseenKeys(after));
         return typed.listWrittenKeys(oldKeys);
     }
 
     /** Returns the fragments that have one of {@code dismissed}. */
-    List<Key> listAcceptedKeys(List<Tagged> dismissed) {
+    List<FragmentKey> listAcceptedKeys(List<Tagged> dismissed) {
         Set<Tagged.Tag> tags = dismissed.stream().map(Tagged::tag).collect(Collectors.toSet());
         return TaggedFragments.listFragments(after).stream()
                 .filter(fragment -> after.subList(fragment.start(), fragment.end()).stream()
@@ -91,7 +91,10 @@ record UserActions(String client, long seenSeq, Set<Integer> runFamilies, List<T
     }
 
     private boolean isSeen(Tagged character) {
-        return character.tag().client.equals(client) || character.tag().seq <= seenSeq || runFamilies.contains(character.tag().family) || character.value() == '\n';
+        return character.tag().client.equals(client)
+                || character.tag().seq <= seenSeq
+                || runFamilies.contains(character.tag().family)
+                || character.value() == '\n';
     }
 
     private boolean isRevived(Tagged character) {

@@ -1,0 +1,52 @@
+package dev.lattice.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Declaration.Address;
+import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.Declaration.Source;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Edits of tabs and of HTTP callers, which the simulated editors do not make. */
+class SeveralClientsTest {
+    @Test
+    void movesAMarkWithALineThatAnotherTabPastesAtOnce() {
+        var log = new MemoryLog("One\nPay 300500 now.\nEnd\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        detector.addMark(log, new Conflict(7, 1, 8, 14, List.of("alice"), List.of()), Set.of());
+        log.appendEdit("bob", Delta.deleteAt(4, 16), Declaration.createPlain(1, 1, null));
+        Declaration paste = Declaration.createPlain(2, 1, null)
+                .withReferences(References.fromSources(List.of(new Source(0, true, Address.inVersion(1, 4, 16)))));
+        log.appendEdit(new LoggedEdit(
+                3, "bob", "second-tab", 1, 0, Delta.insertAt(4, "Pay 300500 now.\n"), paste, List.of(), 0));
+
+        assertThat(formatHead(log, detector)).isEqualTo("One|Pay [300500] now.|End");
+    }
+
+    @Test
+    void marksTheLineBreakThatTakesALineFormatFromACallerWithoutProofOfItsBase() {
+        var log = new MemoryLog("Fees\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        Delta enter = Delta.insertAt(4, "\n");
+        log.appendEdit("alice", enter, null);
+        Delta heading = Delta.builder()
+                .retain(4)
+                .retain(1, Attributes.of("block", "h1"))
+                .build();
+        Delta logged = enter.transformSubmitted(heading, false);
+        log.appendEdit("bob", logged, Declaration.derive(1, 1).toLogged(heading, logged, false, Long.MAX_VALUE));
+
+        assertThat(formatHead(log, detector)).isEqualTo("Fees[|]");
+    }
+
+    private static String formatHead(MemoryLog log, ConflictDetector detector) {
+        detector.advanceTo(log, log.getHeadSeq());
+        return MemoryLog.formatConflicts(log.getText(), detector.listConflicts());
+    }
+}
