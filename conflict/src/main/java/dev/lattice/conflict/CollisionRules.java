@@ -5,6 +5,7 @@ import static dev.lattice.conflict.Dispute.NO_FAULT;
 
 import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
+import dev.lattice.ot.WordBoundaries;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** Decides what one hunk disputes: the changes that its collisions lose, the text that nobody wrote, and the passage around both. */
 final class CollisionRules {
@@ -25,6 +27,8 @@ final class CollisionRules {
     private static final int MAX_FOLLOWING_KEY_COUNT = 256;
 
     private static final int MAX_CHECKED_CLIENT_COUNT = 3;
+
+    private static final Pattern DIGIT_GROUPS = Pattern.compile("\\d\\D\\d");
 
     private final Window window;
     private final Disputes disputes;
@@ -64,11 +68,7 @@ final class CollisionRules {
             disputes.addDispute(hunk.inserted, LOST_CHANGE, false, allParties);
         }
         if (hunk.screenChange != null && !hunk.getEdit().isRepair() && isCrowded(hunk, allParties)) {
-            IdList textEnds = hunk.inserted
-                    .slice(0, 1)
-                    .concat(hunk.inserted.slice(hunk.inserted.getLength() - 1, Integer.MAX_VALUE));
-            disputeText(hunk, textEnds, hunk.ends.intersect(hunk.neighbors), Dispute.UNWRITTEN_TRIPLE, allParties);
-            disputes.addDispute(hunk.inserted.subtract(textEnds), NO_FAULT, false, allParties);
+            disputeEnds(hunk, allParties);
             return 0;
         }
         boolean isHead = hunk.getEdit().seq == window.getHeadSeq();
@@ -94,6 +94,25 @@ final class CollisionRules {
                             && (parties.size() > 1 || hunk.action.hasMissed(dispute.seq())));
         }
         return isCrowded[0];
+    }
+
+    /** Takes every fragment that {@code hunk} can have created for one that nobody wrote. */
+    private void disputeEnds(Hunk hunk, List<Party> parties) {
+        IdList textEnds =
+                hunk.inserted.slice(0, 1).concat(hunk.inserted.slice(hunk.inserted.getLength() - 1, Integer.MAX_VALUE));
+        disputeText(hunk, textEnds, hunk.ends.intersect(hunk.neighbors), Dispute.UNWRITTEN_TRIPLE, parties);
+        disputes.addDispute(hunk.inserted.subtract(textEnds), NO_FAULT, false, parties);
+        IdRope version = window.getVersion(hunk.getEdit().seq);
+        for (Change change : hunk.loggedChanges) {
+            // A digit can join or split groups that it does not adjoin.
+            for (int index : new int[] {change.resultIndex(), change.getResultEndIndex()}) {
+                IdList context =
+                        version.slice(index - WordBoundaries.CONTEXT_LENGTH, index + WordBoundaries.CONTEXT_LENGTH);
+                if (DIGIT_GROUPS.matcher(window.readText(context, 0)).find()) {
+                    disputes.addDispute(context, Dispute.UNWRITTEN_WORD, false, parties);
+                }
+            }
+        }
     }
 
     /** Returns whether the inserted text of {@code hunk} replaces what {@code rival} has changed too. */

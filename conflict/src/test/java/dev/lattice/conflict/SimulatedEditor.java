@@ -316,7 +316,9 @@ final class SimulatedEditor {
         List<Tagged> before = client.getScreen();
         List<Tagged> inserted = new ArrayList<>();
         List<Declaration.Source> sources = new ArrayList<>();
-        for (char value : delta.getInsertedText().toCharArray()) {
+        String text = delta.getInsertedText();
+        while (inserted.size() < text.length()) {
+            char value = text.charAt(inserted.size());
             Located source = intent.sources.isEmpty() ? null : intent.sources.get(inserted.size());
             Address address = source == null ? null : source.address;
             if (address != null) {

@@ -45,8 +45,8 @@ final class SimulatedOwner {
     SimulatedOwner(String text) {
         log = new MemoryLog(text);
         List<Tagged> characters = new ArrayList<>();
-        for (char value : text.toCharArray()) {
-            characters.add(new Tagged(value, false, createTag(null, "creator")));
+        for (int index = 0; index < text.length(); index++) {
+            characters.add(new Tagged(text.charAt(index), false, createTag(null, "creator")));
             characters.get(characters.size() - 1).tag().seq = 1;
         }
         versions.add(characters);

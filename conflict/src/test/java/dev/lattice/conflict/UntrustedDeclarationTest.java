@@ -39,7 +39,8 @@ class UntrustedDeclarationTest {
                             .map(character -> character.tag().family)
                             .collect(Collectors.toSet());
                     List<String> expected = checkStaleEdits(copyLog(owner, Tagged::value), seed);
-                    for (char value : ALPHABET.toCharArray()) {
+                    for (int index = 0; index < ALPHABET.length(); index++) {
+                        char value = ALPHABET.charAt(index);
                         MemoryLog log = copyLog(
                                 owner,
                                 character -> readable.contains(character.tag().family) ? character.value() : value);
