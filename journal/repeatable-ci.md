@@ -70,4 +70,4 @@ a slow test misses it. The wordings had replaced it in 12 of 24 trials.
 | Three tests of `user-interface.test.ts` in a run with pauses | The cluster's directory was deleted by mistake during that run |
 | Five trials of a temporary copy of the test above | It ran cases concurrently, which Vitest's global `expect.poll` does not support. Four logs show that; the fifth was not kept |
 
-Every suite has run once on the scheduler, on a busy machine. Of `java-cli`, only the corrected test ran again. None has yet run three times in a row, and no whole run has been timed, on 32 cores or on 2.
+Every suite has run once on the scheduler, on a busy machine. Of `java-cli`, only the corrected test ran again. Only `conformance` and `release` have passed three times in a row. No whole run has been timed, on 32 cores or on 2.
