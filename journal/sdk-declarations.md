@@ -21,7 +21,7 @@ and an offline Backspace in a replaced number was still saved without a mark. A 
 
 - **That an undo writes its result.** The first oracle counted the text after an undo as written by its user, as the model's does, and passed. A ported test showed `250USD` without a mark, after another user had
   deleted one of two spaces. With the stricter oracle, 11 of 400 schedules had a miss. A flag for undos was tried and removed: the owner now finds that text returns beside an unseen deletion.
-- **That neighbors suffice for an undo.** Text that returns into a deleted line shares no character with that deletion. The undo names a deleted character around it as its lost neighbor.
+- **That neighbors suffice for an undo.** Text that returns into a deleted line shares no character with that deletion. An undo of one hunk names a character that was deleted beside it as its lost neighbor.
 - **That any edit which reaches a wording accepts it.** A join and its undo dismissed a conflict whose merged text happened to be a wording. The text must now differ from the listed one.
 - **That separate edits cost little.** Behind 500 pending edits, the stored lines for a recovery took 89 ms for each key, against 33 ms with 7 composed edits of the same changes. Composing in halves was not enough;
   keeping the composition of all but the last edit gave 14 ms. A Backspace takes 0.26 ms there instead of 0.12, and reading 200,000 characters 33 ms instead of 5.

@@ -35,8 +35,9 @@ export class AddressReader {
     this.#addresses = addresses;
   }
 
-  /** Returns the addresses of `length` characters from `offset`, which must not be below that of the previous call. */
+  /** Returns the addresses of `length` characters from `offset`, fastest in ascending order. */
   readRange(offset: number, length: number): Address[] {
+    while (offset < this.#start) this.#start -= this.#addresses[--this.#addressIndex]!.length;
     const result: Address[] = [];
     let [addressIndex, start] = [this.#addressIndex, this.#start];
     for (let position = offset, end = offset + length; position < end; addressIndex++) {

@@ -151,10 +151,10 @@ function followDelete(list: SpanList, start: number, end: number, addresses: Add
     const from = Math.max(start, spanStart);
     spanStart += span.length;
     const length = Math.min(end, spanStart) - from;
-    for (const step of span.deleted === null ? [] : span.toggles) {
-      const [previous] = from > start ? addresses.readRange(offset + from - start - 1, 1) : [];
-      if (previous?.seq) step.lostBefore = previous;
-      step.hasLostAfter ||= from < end;
+    const neighborIndex = from > start ? from - 1 : spanStart;
+    if (span.toggles.length > 0 && neighborIndex < end) {
+      const [neighbor] = addresses.readRange(offset + neighborIndex - start, 1);
+      for (const step of neighbor!.seq === 0 ? [] : span.toggles) step.lostNeighbor = neighbor;
     }
     for (const address of isPlain(span) || length === 0 ? [] : addresses.readRange(offset + from - start, length)) {
       if (address.seq === 0) continue;

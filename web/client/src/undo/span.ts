@@ -14,9 +14,8 @@ export class Step {
   /** What it would delete or format, if other clients had not deleted that since it was last applied. */
   lostRemovals: Address[] = [];
   lostFormats: Address[] = [];
-  /** The last character that others have deleted directly before text that it would restore, and whether they have after. */
-  lostBefore: Address | undefined;
-  hasLostAfter = false;
+  /** The last character that they have deleted directly beside what it inserts or deletes. */
+  lostNeighbor: Address | undefined;
 }
 
 export interface FormatChange {

@@ -2,6 +2,7 @@ import type { LocatedEdit } from "../declarations/addresses.js";
 import { TYPING_PAUSE_MILLIS } from "../declarations/typing-context.js";
 import type { Edit, RangeReader } from "../delta/edit.js";
 import { getHunks } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
 import type { Address, References } from "../protocol/declaration-codec.js";
 import { followEdit, recordEdit } from "./span-edits.js";
 import { SpanList } from "./span-list.js";
@@ -104,16 +105,13 @@ export class UndoHistory {
     const application = computeStepApplication(list.spans, step, this.#readCopy);
     const { edit, sources } = application;
     const { seenSeq, lostRemovals, lostFormats } = step;
-    // Restored text collides with a deletion around it, or of its replacement, even if that took whole lines.
-    const context = (step.hasLostAfter ? step.lostBefore : undefined) ?? lostRemovals[0];
-    const restoresOneHunk = edit.insertedLength > 0 && getHunks(edit).length === 1;
-    const lostNeighbor = context && restoresOneHunk ? { ...context, length: 1 } : undefined;
+    const lostNeighbor = selectLostNeighbor(step, edit, this.#readCopy);
     const commit = (deletedAddresses: readonly Address[]) => {
       const spans = application.createSpans(deletedAddresses);
       for (const span of list.spans) countSpan(span, -1);
       for (const span of spans) countSpan(span, 1);
       list.replaceSpans(spans);
-      Object.assign(step, { lostRemovals: [], lostFormats: [], lostBefore: undefined, hasLostAfter: false });
+      Object.assign(step, { lostRemovals: [], lostFormats: [], lostNeighbor: undefined });
       this.#stacks[direction === "undo" ? "redo" : "undo"].push(this.#stacks[direction].pop()!);
       this.#openStep = null;
     };
@@ -124,6 +122,20 @@ export class UndoHistory {
     this.#stacks = { undo: [], redo: [] };
     this.#list = this.#openStep = null;
   }
+}
+
+/** Without it, an undo would count as having written the junctions that another user's deletion has given it. */
+function selectLostNeighbor(
+  { lostNeighbor, lostRemovals }: Step,
+  edit: Edit,
+  readBase: RangeReader,
+): Address | undefined {
+  const [hunk, nextHunk] = getHunks(edit);
+  if (hunk === undefined || nextHunk !== undefined) return undefined;
+  const { from, to, text } = hunk;
+  const addsLines = from === to && text.endsWith("\n") && (from === 0 || getRunText(readBase(from - 1, from)) === "\n");
+  const address = (addsLines ? undefined : lostNeighbor) ?? (text === "" ? undefined : lostRemovals[0]);
+  return address && { ...address, length: 1 };
 }
 
 /** A run stays at one index, and ends before a newline and before the first insert after deletions. */

@@ -20,7 +20,12 @@ interface ExpectedStep {
 
 /** Tabs of one user share it. */
 export interface Clipboard {
-  cut: { readonly content: Delta; readonly capture: string; readonly oldFragments: Fragments } | null;
+  cut: {
+    readonly content: Delta;
+    readonly capture: string;
+    readonly oldFragments: Fragments;
+    readonly cutterId: string;
+  } | null;
 }
 
 /** One tab with the real SDK, which tells the oracle what its user sees and does. */
@@ -133,7 +138,12 @@ export class RandomUser {
   async cutRange({ start, end }: Range): Promise<void> {
     const { document } = this;
     const [content, capture] = [document.getContents(start, end), document.captureSource(start, end)];
-    this.clipboard.cut = { content, capture, oldFragments: listFragments(document.getText()) };
+    this.clipboard.cut = {
+      content,
+      capture,
+      cutterId: document.clientId,
+      oldFragments: listFragments(document.getText()),
+    };
     await this.submitEdit(new Delta().retain(start).delete(end - start));
   }
 
@@ -142,7 +152,10 @@ export class RandomUser {
     if (cut === null) return;
     this.clipboard.cut = null;
     const options = { undo: "step" as const, source: { capture: cut.capture } };
-    await this.submitEdit(new Delta().retain(index).concat(cut.content), options, { oldFragments: cut.oldFragments });
+    await this.submitEdit(new Delta().retain(index).concat(cut.content), options, {
+      oldFragments: cut.oldFragments,
+      cutterId: cut.cutterId,
+    });
   }
 
   async applyStep(direction: "undo" | "redo"): Promise<void> {

@@ -22,6 +22,8 @@ type LetterEvent =
 
 /** What the oracle learns from one action of a user. */
 export interface Action {
+  /** The client whose cut this action pastes. */
+  readonly cutterId?: string;
   readonly seenSeq: number;
   /** A user who accepts a passage has read it, however recent it is. */
   readonly screenSeq: number;
@@ -32,6 +34,7 @@ export interface Action {
 }
 
 export interface ActionContext {
+  readonly cutterId?: string;
   readonly seenSeq: number;
   readonly screenSeq: number;
   /** Whether the user has written `letter`, or can have reacted to its arrival. */
@@ -109,6 +112,7 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     seenSeq,
     screenSeq,
     isOnlineKey,
+    cutterId: context.cutterId,
     writtenKeys,
     events,
     dismissedLetters: after.text.slice(dismissed.start, dismissed.end),
@@ -176,13 +180,13 @@ export class SafetyOracle {
       if (new Set(typists.slice(Math.max(start - 1, 0), end + 1).filter(Boolean)).size > 1) this.#writtenKeys.add(key);
     }
     for (const letter of listDuplicates(text)) this.#duplicatedLetters.add(letter);
-    for (const { seenSeq, screenSeq, writtenKeys, events, dismissedLetters } of actions) {
+    for (const { seenSeq, screenSeq, writtenKeys, events, dismissedLetters, cutterId } of actions) {
       for (const key of writtenKeys) this.#writtenKeys.add(key);
       for (const letter of dismissedLetters) {
         if ((this.#faultsByLetter.get(letter)?.seq ?? Infinity) <= screenSeq) this.#faultsByLetter.delete(letter);
         this.#dismissedLetters.add(letter);
       }
-      for (const event of events) this.#recordEvent(event, seq, clientId, seenSeq);
+      for (const event of events) this.#recordEvent(event, seq, clientId, seenSeq, cutterId);
     }
   }
 
@@ -207,10 +211,10 @@ export class SafetyOracle {
     return faults;
   }
 
-  #recordEvent(event: LetterEvent, seq: number, clientId: string, seenSeq: number): void {
+  #recordEvent(event: LetterEvent, seq: number, clientId: string, seenSeq: number, cutterId?: string): void {
     const earlier = this.#eventsByLetter.get(event.letter) ?? [];
     for (const other of earlier) {
-      if (other.clientId === clientId || other.seq <= seenSeq) continue;
+      if (other.clientId === clientId || other.clientId === cutterId || other.seq <= seenSeq) continue;
       const fault = findFault(event, other.event) ?? findFault(other.event, event);
       if (fault !== null) this.#faultsByLetter.set(fault.letter, { reason: fault.reason, seq });
     }
