@@ -6,7 +6,7 @@ import { getHunks, type Hunk } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
 import type { Address } from "../protocol/declaration-codec.js";
 import type { SpanList } from "./span-list.js";
-import { countSpan, createPlainSpan, isPlain, type DeletedText, type Step } from "./span.js";
+import { countSpan, createPlainSpan, isPlain, type DeletedText, type Span, type Step } from "./span.js";
 
 /** Adds `edit` to `step`. `readBase` reads the content before it. */
 export function recordEdit(
@@ -129,17 +129,31 @@ function addFormatChange(
   }
 }
 
-/** The text precedes any tombstones at `index`. */
+/** The text precedes any tombstones at `index`, except those of deleted lines, because it belongs to the next line. */
 function followInsert(list: SpanList, index: number, length: number): void {
   let spanIndex = list.findSpanIndex(index);
   const offset = index - list.foundStart;
   const found = list.spans[spanIndex]!;
+  const foundLength = found.length;
   if (!isPlain(found) && offset > 0) {
     if (offset < found.length) list.splitSpan(spanIndex, offset);
     spanIndex++;
   }
+  if (offset === foundLength)
+    spanIndex = skipDeletedLines(list.spans, isPlain(found) ? spanIndex + 1 : spanIndex) ?? spanIndex;
   if (isPlain(list.spans[spanIndex]!)) list.resizeSpan(spanIndex, length);
   else list.insertSpan(spanIndex, createPlainSpan(length));
+}
+
+/** Returns the index after the tombstones from `startIndex`, if their text ends a line and nothing has replaced it. */
+function skipDeletedLines(spans: readonly Span[], startIndex: number): number | undefined {
+  let endIndex = startIndex;
+  while (spans[endIndex]!.deleted !== null) endIndex++;
+  if (endIndex === startIndex) return undefined;
+  const { deleted, toggles } = spans[endIndex - 1]!;
+  const isReplaced = toggles.some((step) => spans[endIndex]!.toggles.includes(step));
+  const isJoin = endIndex === startIndex + 1 && deleted!.runs.length === 1 && deleted!.runs[0]!.insert === "\n";
+  return !isReplaced && !isJoin && (deleted!.runs.at(-1)!.insert as string).endsWith("\n") ? endIndex : undefined;
 }
 
 /** @param offset where the deleted text starts in `addresses` */

@@ -272,6 +272,12 @@ it("an undo and its redo leave no mark in a phrase in which another user is typi
   expect(await scenario.readOutcome()).toEqual({ text: "It is valid for all finished goods.\n", marks: [] });
 });
 
+it("a line that an undo restores precedes what another user has typed at the start of the next one", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps("alice [Terms\n|]", "bob [|So ]The Buyer", UNDO);
+  expect(await scenario.readOutcome()).toEqual({ text: TEXT.replace("The Buyer", "So The Buyer"), marks: [] });
+});
+
 describe("the undo of an added line keeps it if another user has written in it", () => {
   const HEADING = { block: "h1" };
 
