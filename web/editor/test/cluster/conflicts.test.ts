@@ -59,34 +59,35 @@ test("an edit that is recovered from local storage is checked too", async ({ sce
   await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
 });
 
-test("two users who backspace over one number and type both see the conflict", async ({ scenario }) => {
-  const { alice, bob, aliceLink, bobLink } = await openWindows(scenario, "Pay 10 now.\n");
-  await Promise.all([alice.select(6), bob.select(6)]);
+test.for([
+  { order: "after alice's", savedKeyCount: 4 },
+  { order: "after alice's Backspaces", savedKeyCount: 2 },
+  { order: "after alice's first digit", savedKeyCount: 3 },
+])(
+  "two users who backspace over one number and type both see the conflict, with bob's keys $order",
+  async ({ savedKeyCount }, { scenario }) => {
+    const { alice, bob, aliceLink, bobLink } = await openWindows(scenario, "Pay 10 now.\n");
+    await Promise.all([alice.select(6), bob.select(6)]);
+    const aliceKeys = ["Backspace", "Backspace", "1", "5"];
+    bobLink.holdMessages();
+    await bob.press("Backspace", "Backspace", "2", "0");
+    await alice.press(...aliceKeys.slice(0, savedKeyCount));
+    await alice.waitForStatus("Saved");
+    aliceLink.holdMessages();
+    await alice.press(...aliceKeys.slice(savedKeyCount));
 
-  for (const link of [aliceLink, bobLink]) link.holdMessages();
-  await Promise.all([alice.press("Backspace", "Backspace", "1", "5"), bob.press("Backspace", "Backspace", "2", "0")]);
-  aliceLink.restore();
-  await alice.waitForStatus("Saved");
-  bobLink.restore();
+    bobLink.restore();
+    await bob.waitForStatus("Saved");
+    aliceLink.restore();
 
-  const passage: unknown = expect.stringMatching(/^(1520|2015)$/);
-  for (const { page } of [alice, bob]) {
-    await expect
-      .poll(
-        () =>
-          page
-            .locator(".lattice-conflict")
-            .allTextContents()
-            .then((texts) => texts.join("")),
-        POLL_OPTIONS,
-      )
-      .toEqual(passage);
-  }
-  await expectConflict(alice, [passage, "You wrote: 15", "bob wrote: 20"]);
-  await replaceText(alice, 4, 8, "15");
-  await scenario.expectConvergence(bob, "Pay 15 now.\n");
-  await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
-});
+    const passage = savedKeyCount === 2 ? "2015" : "1520";
+    await expectMarks(scenario, [alice, bob], [passage]);
+    await expectConflict(alice, [passage, "You wrote: 15", "bob wrote: 20"]);
+    await replaceText(alice, 4, 8, "15");
+    await expectText(scenario, [alice, bob], "Pay 15 now.\n");
+    await expectMarks(scenario, [alice, bob], []);
+  },
+);
 
 test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once", async (order, { scenario }) => {
   const { alice, bob, aliceLink } = await openWindows(scenario, "For 24 months only.\n");
