@@ -13,7 +13,7 @@ async function pasteBeforeEnd(editor: EditorWindow): Promise<void> {
   await editor.press("Mod+v");
 }
 
-/** Each moves the line `text` before the line "End". */
+/** With each, bob moves the line `text` before the line "End". */
 const GESTURES: Record<string, Gesture> = {
   "a drag": async (editor, text) => {
     await selectText(editor, text);
@@ -37,7 +37,7 @@ const GESTURES: Record<string, Gesture> = {
     await typeOver(editor, `${text}\n`, "");
   },
   "a cut, and a paste in another tab": async (editor, text, scenario) => {
-    const otherTab = await scenario.openWindow({ profile: editor.page.context() });
+    const otherTab = await scenario.openWindow({ user: "bob", profile: editor.page.context() });
     await selectText(editor, text);
     const data = await editor.copy();
     await editor.press("Mod+x");
