@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ConflictQuery(
         @Nullable MarkEdit edit, boolean needsCommit, Handler handler, Consumer<Failure> onFailure) {
+    ConflictQuery withCommit() {
+        return new ConflictQuery(null, true, handler, onFailure);
+    }
+
     ConflictQuery withoutEdit() {
         return new ConflictQuery(null, needsCommit, handler, onFailure);
     }
@@ -21,9 +25,9 @@ public record ConflictQuery(
     /** Receives the conflicts of version {@code seq} on the event loop. */
     public interface Handler {
         /**
-         * Returns false to be called again after a round during which new edits are held.
+         * Returns false to be called again after a round that holds new edits and logs its result.
          *
-         * @param isFinal whether no later entry is appended, and no mark waits to be added
+         * @param isFinal whether the log has this result, no later entry is appended, and no mark waits to be added
          */
         boolean tryAnswer(long seq, List<OpenConflict> conflicts, boolean isFinal);
     }

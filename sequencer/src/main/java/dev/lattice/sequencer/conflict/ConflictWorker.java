@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.conflict.OpenConflict;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
@@ -281,7 +280,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         }
         lastRoundNanos = loop.getNanoTime();
         announcer.announceChanges(result.seq(), result.conflicts(), lastRoundNanos);
-        boolean needsHold = answerQueries(result.seq(), result.conflicts());
+        boolean needsHold = answerQueries(result);
         document.releaseEdits();
         isRunning = false;
         if (needsHold) {
@@ -299,15 +298,16 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     /** Returns whether a query must be asked again. */
-    private boolean answerQueries(long seq, List<OpenConflict> conflicts) {
+    private boolean answerQueries(Result result) {
         List<ConflictQuery> queries = runningQueries;
         runningQueries = List.of();
-        boolean isFinal = seq == document.getAssignedSeq()
+        boolean isFinal = result.isStored()
+                && result.seq() == document.getAssignedSeq()
                 && waitingQueries.stream().noneMatch(query -> query.edit() instanceof MarkEdit.Addition);
         int waitingCount = waitingQueries.size();
         for (ConflictQuery query : queries) {
-            if (!query.handler().tryAnswer(seq, conflicts, isFinal)) {
-                waitingQueries.add(query.withoutEdit());
+            if (!query.handler().tryAnswer(result.seq(), result.conflicts(), isFinal)) {
+                waitingQueries.add(query.withCommit());
             }
         }
         return waitingQueries.size() > waitingCount;

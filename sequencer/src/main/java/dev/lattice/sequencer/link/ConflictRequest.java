@@ -122,7 +122,7 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         Set<Long> acceptedIds = Set.copyOf(request.acceptedConflictIds());
         addQuery(new ConflictQuery(
                 null,
-                true,
+                false,
                 (seq, conflicts, isFinal) -> {
                     boolean isOutdated = request.seq() != 0 && request.seq() != document.getAssignedSeq();
                     long openConflictCount = conflicts.stream()
