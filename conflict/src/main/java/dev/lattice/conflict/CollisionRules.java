@@ -28,7 +28,7 @@ final class CollisionRules {
 
     private static final int MAX_CHECKED_CLIENT_COUNT = 3;
 
-    private static final Pattern DIGIT_GROUPS = Pattern.compile("\\d\\D\\d");
+    private static final Pattern CONTEXTUAL_CHARACTER = Pattern.compile("[\\d.,'’]");
 
     private final Window window;
     private final Disputes disputes;
@@ -104,11 +104,11 @@ final class CollisionRules {
         disputes.addDispute(hunk.inserted.subtract(textEnds), NO_FAULT, false, parties);
         IdRope version = window.getVersion(hunk.getEdit().seq);
         for (Change change : hunk.loggedChanges) {
-            // A digit can join or split groups that it does not adjoin.
+            // Around digits and inner punctuation, a change can join or split words that it does not adjoin.
             for (int index : new int[] {change.resultIndex(), change.getResultEndIndex()}) {
                 IdList context =
                         version.slice(index - WordBoundaries.CONTEXT_LENGTH, index + WordBoundaries.CONTEXT_LENGTH);
-                if (DIGIT_GROUPS.matcher(window.readText(context, 0)).find()) {
+                if (CONTEXTUAL_CHARACTER.matcher(window.readText(context, 0)).find()) {
                     disputes.addDispute(context, Dispute.UNWRITTEN_WORD, false, parties);
                 }
             }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexOffset an ID plus this is its index in version {@code seq - 1}
  * @param successorId the character that followed the deletion
  * @param content returns the deleted text with its formats, by its range in that version
+ * @param earlierReturnEdit the edit that had inserted the characters again before this deletion, if one had
  * @param returnEdit the edit that has inserted the characters again, if they are present
  */
 record Removal(
@@ -20,6 +21,7 @@ record Removal(
         long indexOffset,
         long successorId,
         BiFunction<Integer, Integer, Delta> content,
+        @Nullable Edit earlierReturnEdit,
         @Nullable Edit returnEdit) {
     /** A snapshot makes the next edit copy a leaf of the document, which costs more than a copy of a short text. */
     private static final int MAX_COPIED_LENGTH = 1024;
@@ -59,6 +61,6 @@ record Removal(
     }
 
     Removal withReturn(Edit edit) {
-        return new Removal(seq, indexOffset, successorId, content, edit);
+        return new Removal(seq, indexOffset, successorId, content, earlierReturnEdit, edit);
     }
 }

@@ -134,7 +134,13 @@ final class Window {
                 head.slice(change.getEndIndex(), change.getEndIndex() + 1).getFirstId();
         int[] index = {change.index()};
         removals.updateRuns(head.slice(change.index(), change.getEndIndex()), (startId, endId, previous) -> {
-            var removal = new Removal(edit.seq, index[0] - startId, successorId, deleted, null);
+            var removal = new Removal(
+                    edit.seq,
+                    index[0] - startId,
+                    successorId,
+                    deleted,
+                    previous == null ? null : previous.returnEdit(),
+                    null);
             index[0] += (int) (endId - startId);
             return removal;
         });
@@ -243,8 +249,10 @@ final class Window {
         var seen = new IdList.Builder();
         removals.visitRuns(ids, (startId, endId, removal) -> {
             Edit returnEdit = removal == null ? null : removal.returnEdit();
-            Edit edit =
-                    returnEdit == null || returnEdit.seq > author.seq ? findEdit(getOriginSeq(startId)) : returnEdit;
+            if (removal != null && (returnEdit == null || returnEdit.seq > author.seq)) {
+                returnEdit = removal.earlierReturnEdit();
+            }
+            Edit edit = returnEdit == null ? findEdit(getOriginSeq(startId)) : returnEdit;
             if (edit == null || edit.seq <= seenSeq || edit.client == author.client) {
                 seen.addRun(startId, endId);
             }

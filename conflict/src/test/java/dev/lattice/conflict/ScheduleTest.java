@@ -21,6 +21,13 @@ class ScheduleTest {
         listSeeds().forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
     }
 
+    /** These found text that counted as seen once it was deleted again, and words beside an unchecked change. */
+    @Test
+    void marksEveryFaultOfSchedulesThatOnceHadAMiss() {
+        LongStream.of(10237, 10015652, 10013644, 10104468, 10136276)
+                .forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
+    }
+
     @Test
     void marksEveryFaultIfNewOwnersContinueFromCheckpoints() {
         listSeeds().forEach(seed -> {
