@@ -136,6 +136,17 @@ final class CollisionRules {
                 && !isEqualDeletion) {
             disputeSuccessors(removed, parties);
         }
+        for (Hunk number : List.of(hunk, rival)) {
+            // Nobody chose this amount with that unit, although no triple spans both changes.
+            Hunk unit = number == hunk ? rival : hunk;
+            if (!unit.removed.isEmpty()
+                    && !unit.inserted.isEmpty()
+                    && !unit.getEdit().isTyping
+                    && number.numberContext.overlaps(unit.neighbors)) {
+                disputes.addDispute(
+                        number.inserted.concat(number.wordParts).concat(unit.inserted), LOST_CHANGE, false, parties);
+            }
+        }
         boolean isOverridden = !(hunk.inserted.isEmpty() && rival.inserted.isEmpty())
                 && !removed.isEmpty()
                 && (mayBeMove(hunk)

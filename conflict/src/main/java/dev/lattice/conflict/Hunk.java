@@ -42,6 +42,9 @@ final class Hunk {
     /** The {@link #neighbors} in the words that it changes. */
     IdList wordParts = IdList.EMPTY;
 
+    /** If it changes a part of a number: the rest of that number, and the character on each side. */
+    IdList numberContext = IdList.EMPTY;
+
     /** Null unless it is a replacement on its screen. */
     @Nullable
     Change screenChange;
@@ -69,6 +72,7 @@ final class Hunk {
                 .addAll(neighbors)
                 .addAll(newlines)
                 .addAll(lineEnd.subtract(newlines))
+                .addAll(numberContext.subtract(neighbors))
                 .build();
     }
 

@@ -96,6 +96,7 @@ final class HunkReader {
                             : left,
                     changesWord);
         }
+        int leftLength = hunk.wordParts.getLength();
         if (ends.touchesRight()) {
             boolean changesWord = !isBoundary(after, end) || !isBoundary(before, change.getEndIndex());
 
@@ -105,6 +106,11 @@ final class HunkReader {
                             ? after.slice(end, end + measureWord(before, change.getEndIndex(), after, end, 1))
                             : ends.right,
                     changesWord);
+        }
+        if (!hunk.wordParts.isEmpty() && readText(hunk.wordParts).chars().anyMatch(Character::isDigit)) {
+            int rightLength = hunk.wordParts.getLength() - leftLength;
+            hunk.numberContext =
+                    after.slice(start - leftLength - 1, start).concat(after.slice(end, end + rightLength + 1));
         }
     }
 

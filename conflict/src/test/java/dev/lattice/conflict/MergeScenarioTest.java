@@ -13,6 +13,16 @@ class MergeScenarioTest {
     Stream<DynamicTest> marksTheExpectedText() {
         return Stream.of(
                 new Scenario(
+                                "they change an amount and its currency",
+                                "Pay 1 000 000 USD.\n",
+                                s -> s.replace(s.a, "1", "2").replace(s.b, "USD", "EUR"))
+                        .expect("Pay [2 000 000 EUR]. (a='2 000 000 USD' b='1 000 000 EUR')"),
+                new Scenario(
+                                "they change a currency symbol and its amount",
+                                "Is $250 now\n",
+                                s -> s.replace(s.a, "$", "€").replace(s.b, "250{}", "0"))
+                        .expect("Is [€2500] now (a='€250' b='$2500')"),
+                new Scenario(
                                 "both replace a number",
                                 CONTRACT,
                                 s -> s.replace(s.a, "250", "300").replace(s.b, "250", "500"))

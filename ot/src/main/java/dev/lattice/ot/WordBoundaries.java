@@ -14,7 +14,7 @@ public final class WordBoundaries {
     private static final String GROUP_SPACES = " \u00A0\u2009\u202F";
     private static final int GROUP_LENGTH = 3;
     private static final String IDEOGRAPHIC_NUMERALS = "〇零一二三四五六七八九十百千万萬亿億两兩";
-    private static final String INNER_PUNCTUATION = ".,'’";
+    private static final String INNER_PUNCTUATION = ".,'’\u066B\u066C";
     private static final int ZERO_WIDTH_JOINER = 0x200D;
 
     private WordBoundaries() {}
