@@ -155,7 +155,7 @@ final class ActionReader {
         return decodeOutline(outline, edit.insertedText.length());
     }
 
-    private static @Nullable Delta decodeOutline(byte[] outline, int insertedLength) {
+    static @Nullable Delta decodeOutline(byte[] outline, int insertedLength) {
         try {
             Delta delta = OutlineCodec.decode(outline, insertedLength);
             return delta.getInsertedLength() == insertedLength ? delta : null;

@@ -49,7 +49,7 @@ final class EditChecker {
         disputes = new Disputes(window, revision);
         repairs = new Repairs(window);
         actions = new ActionReader(window);
-        moves = new UndeclaredMoves(window);
+        moves = new UndeclaredMoves(window, disputes);
         touches = new Touches(window);
         rules = new CollisionRules(window, disputes);
         dismissals = new Dismissals(window, disputes);
@@ -72,7 +72,7 @@ final class EditChecker {
         textLength += edit.insertedText.length();
         long readableSeq = ActionReader.limitReadableSeq(declaration.firstReadableSeq(), edit);
         var identities = declaration.isOpaque() && references.sources().isEmpty()
-                ? new Identities(window, edit, moves.deriveSources(edit, edit.changes), 0, forgottenSeq)
+                ? new Identities(window, edit, moves.deriveSources(edit, declaration, readableSeq), 0, forgottenSeq)
                 : new Identities(window, edit, references.sources(), readableSeq, forgottenSeq);
         if (identities.unresolvedSeq != Long.MAX_VALUE) {
             unresolvedSeqs.put(edit.seq, identities.unresolvedSeq);

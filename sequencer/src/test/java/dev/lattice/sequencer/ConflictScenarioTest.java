@@ -112,6 +112,21 @@ class ConflictScenarioTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Pay 250 now      | a1:Pay [250>300];b1:Pay [250>500];c3:[Pay 300500 now>Owe 300500 then]        | Owe <300500> then
+            Pay 250 now      | a1:Pay [250>300];b1:Pay [250>500];c3:[Pay 300500 now>Owe 1300500 then]       | Owe 1300500 then
+            Pay 250 now      | a1:Pay [250>300];b1:Pay [250>500];c3:Pay [300500>300500 net]                 | Pay 300500 net now
+            Pay 250 now/End  | a1:Pay [250>300];b1:Pay [250>500];c3:[Pay 300500 now/>];c4:End[> Pay 300500] | End Pay <300500>
+            To now pay it    | a1:To [now >];b1:To [now >]pay [>now ]                                       | To pay <now >it
+            A/Is not due/B/C | a1:A/Is [not >];b1:A/[Is not due/>]B/[>Is not due/]                          | A/B/Is <not >due/C
+            """)
+    void followsMarkedWordsThatAnUndeclaringClientWritesAgain(String text, String steps, String expected) {
+        for (Channel channel : List.of(Channel.UNDECLARED_STREAM, Channel.REQUEST)) {
+            assertThat(runSteps(channel, text, steps)).as("%s", channel).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
     @EnumSource
     void marksAnInsertInAConcurrentStrikethrough(Channel channel) {
         var fixture = new ConflictFixture(channel, "It shall pay. End");
