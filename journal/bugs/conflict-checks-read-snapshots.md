@@ -4,4 +4,6 @@
 
 **Cause.** Not the storm. A stack trace of each read at a tenth of the scale showed 23 from `BaseVersions.readVersion` with the faults, and 9 without any. A conflict check loads its base version from a stored snapshot, even while the document is active. No resume read one.
 
-**Open.** `ReconnectStormTest` counts the reads of two simulated storms of 1,000 clients, with one writer per document, and finds none.
+**Fix.** An active document keeps four versions of its last 15 s, from which [the worker](../conflict-worker.md) starts.
+
+**Test.** `ConflictTest.readsNoSnapshotForACheckInAnActiveDocument`. `ReconnectStormTest` counts the reads of two simulated storms of 1,000 clients, with one writer per document, and finds none.

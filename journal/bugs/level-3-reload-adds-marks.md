@@ -4,6 +4,6 @@
 
 **Cause.** The stored form of level 3 lacks the text that was deleted around a passage. A running owner has it, and rejects an unrelated insert with the passage's words. After a load, the same insert reopens the conflict.
 
-**Open.** Release 0.3.0 must store the same bytes at level 3, so they cannot hold that text. Ignoring such inserts would leave real pastes unmarked. Storing every mark again at the rise to level 4 would remove the last occurrence; that was not tried.
+**Fix.** [No mark is searched for by its text](../conflict-worker.md) after a load, and ended marks are not loaded.
 
-**Test.** `EarlierLevelReloadTest.leavesAnUnrelatedInsertUnmarkedAtLevel3` is expected to fail.
+**Test.** `StoredMarkTest.opensTheMarksOfEarlierReleases`.
