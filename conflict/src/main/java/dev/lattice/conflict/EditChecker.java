@@ -195,7 +195,7 @@ final class EditChecker {
                 IdList copies = repetition.getOriginal().concat(repetition.getCopy());
                 disputes.addDispute(copies, LOST_CHANGE, false, listParties(hunk, repetition.startId()));
             }
-            return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk.inserted), isKnown);
+            return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk), isKnown);
         }
         boolean isOwnCopy = duplicate.redundant().equals(hunk.inserted);
         IdList first = isOwnCopy ? duplicate.kept() : duplicate.redundant();
@@ -212,7 +212,7 @@ final class EditChecker {
         if (firstHunk != null) {
             equalHunks.add(firstHunk);
         }
-        return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk.inserted), isKnown && !isOwnCopy);
+        return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk), isKnown && !isOwnCopy);
     }
 
     private static boolean includesAll(List<Party> parties, List<Party> others) {

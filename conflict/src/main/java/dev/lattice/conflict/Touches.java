@@ -22,14 +22,22 @@ final class Touches {
      * @param isComplete false if older concurrent hunks were left out
      */
     record Collisions(List<Collision> collisions, List<Hunk> unseenDeletions, boolean isComplete) {
-        /** Leaves out the collisions with {@code rivals}, except at {@code keptIds}. */
-        Collisions withoutRivals(Set<Hunk> rivals, IdList keptIds) {
+        /** Leaves out the collisions with {@code rivals}, except where they or {@code hunk} insert what the other deletes. */
+        Collisions withoutRivals(Set<Hunk> rivals, Hunk hunk) {
             if (rivals.isEmpty()) {
                 return this;
             }
             List<Collision> remaining = collisions.stream()
                     .map(collision -> rivals.contains(collision.rival)
-                            ? new Collision(collision.rival, collision.shared.intersect(keptIds))
+                            ? new Collision(
+                                    collision.rival,
+                                    collision
+                                            .shared
+                                            .intersect(hunk.inserted)
+                                            .concat(collision
+                                                    .shared
+                                                    .intersect(hunk.removed)
+                                                    .intersect(collision.rival.inserted)))
                             : collision)
                     .filter(collision -> !collision.shared.isEmpty())
                     .toList();

@@ -110,7 +110,7 @@ final class WrittenText {
                                 .slice(logged.resultIndex() - reach, logged.getResultEndIndex() + reach));
     }
 
-    /** Returns the characters that the author may have taken for something else, because a deletion had only just appeared. */
+    /** Returns the characters that the author may have taken for something else, because a change had only just appeared. */
     private IdList listMisread() {
         IdList misread = IdList.EMPTY;
         for (Hunk rival : found.unseenDeletions()) {
@@ -119,7 +119,16 @@ final class WrittenText {
             misread = misread.concat(
                     hunk.hasReturned() ? rival.ends : isAimedAtDeleted ? rival.neighbors : rival.wordParts);
         }
-        return misread;
+        // A composed edit is declared on its last screen, whose words can differ from those that its earlier changes
+        // made.
+        boolean mayBeComposed = hunk.action.changes().size() > 1 && !hunk.hasReturned();
+        var changedWords = new IdList.Builder().addAll(misread);
+        for (Collision collision : mayBeComposed ? found.collisions() : List.<Collision>of()) {
+            if (collision.rival().getEdit().seq <= hunk.action.screenSeq()) {
+                changedWords.addAll(collision.rival().wordParts);
+            }
+        }
+        return changedWords.build();
     }
 
     private boolean isWritten(Fragment fragment) {

@@ -21,10 +21,10 @@ class ScheduleTest {
         listSeeds().forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
     }
 
-    /** These found text that counted as seen once it was deleted again, and words beside an unchecked change. */
+    /** These found text that counted as seen once it was deleted again, and faults of unchecked, composed and equal changes. */
     @Test
     void marksEveryFaultOfSchedulesThatOnceHadAMiss() {
-        LongStream.of(10237, 10015652, 10013644, 10104468, 10136276)
+        LongStream.of(10237, 10015652, 10013644, 10104468, 10136276, 20030268, 20123592)
                 .forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
     }
 
