@@ -142,6 +142,7 @@ final class CollisionRules {
             if (!unit.removed.isEmpty()
                     && !unit.inserted.isEmpty()
                     && !unit.getEdit().isTyping
+                    && !number.hasReturned()
                     && number.numberContext.overlaps(unit.neighbors)) {
                 disputes.addDispute(
                         number.inserted.concat(number.wordParts).concat(unit.inserted), LOST_CHANGE, false, parties);

@@ -252,7 +252,8 @@ final class Window {
             if (removal != null && (returnEdit == null || returnEdit.seq > author.seq)) {
                 returnEdit = removal.earlierReturnEdit();
             }
-            Edit edit = returnEdit == null ? findEdit(getOriginSeq(startId)) : returnEdit;
+            Edit edit =
+                    returnEdit == null || returnEdit.seq > author.seq ? findEdit(getOriginSeq(startId)) : returnEdit;
             if (edit == null || edit.seq <= seenSeq || edit.client == author.client) {
                 seen.addRun(startId, endId);
             }
