@@ -62,6 +62,10 @@ final class Wordings {
         IdRope screen = window.getScreen(edit);
         IdList left = window.getHead().slice(passage.start() - 1, passage.start());
         long rightId = window.getHead().slice(passage.end(), passage.end() + 1).getFirstId();
+        if (Window.getOriginSeq(Math.max(rightId, left.isEmpty() ? 0 : left.getFirstId())) > edit.seq) {
+            // No search can find a neighbor that was inserted later.
+            return null;
+        }
         for (int radius = SEARCH_RADIUS + ids.getLength(); ; radius *= 16) {
             int searchStart = Math.max(0, party.screenIndex() - radius);
             IdList view = removeUnseenInserts(screen.slice(searchStart, party.screenIndex() + radius), party);
