@@ -26,6 +26,12 @@ so latencies are upper bounds. Each row is **one run**. Marks are the new IDs th
 | | The first detector that compared fragments | 1.15 | 16 s | 22 s | |
 | | Crowded text is marked without that | 0.69, with a profiler | 73 ms, 1.1 s | 101 ms, 230 ms | 1,912 |
 | | Runs are looked up by entry, and crowds by word | 0.39 | 83 ms, 369 ms | 120 ms, 373 ms | 1,875 |
+| Hot room, beside another cluster's test | 0.4.0, while the generator lagged by up to 22 s | 0.35 | 1.5 s; one failed after 15 s | 233 ms, 676 ms | 31 |
+| | As in the fourth row | 0.69 | 423 ms, 1.6 s | 498 ms, 2.1 s | 2,856 |
+
+The hot room had 273 conflicts after 80 s, over 29,000 characters, against 31 over 11,000. Its runs were disturbed and are not comparable, but **the owner's CPU there has probably risen.** A replay showed why: 70% went into
+wordings, which every round reads again, and most of that into searches for a neighbor that was inserted later. Skipping those took the last 15,000 entries from 582 to 173 µs each; that was not measured on a cluster. Remembering the other failed searches gained nothing measurable.
+Listing is still half of the cost, and would have to become incremental.
 
 A replay of a recorded call costs 160 to 230 µs per entry before the last step, 120 to 180 with the lookup alone, and 110 with both, apart from the rounds that rebuild the window.
 
@@ -44,5 +50,10 @@ A busy detector also drops its window after 64 MB of growth, and that round take
 - A freeze does not wait for a mark that the SDK of 0.4.0 is about to send for its own undo.
 - Two such SDKs that choose one wording at once get it once, but marked.
 - Level 4 stores no dispute of deleted text, so a failover between a cut and its paste loses the mark.
+
+## Open
+
+At level 4 a checked original is erased, as 0.4.0 requires. A worker that loads afterwards takes that edit as logged, and can mark less of a later offline edit's collision with it.
+Simulator seed 579 lacked one of three passages of such an entry; a detector without the erased originals gave the owner's result for that entry. It was the only failure that this caused in about 5,000 schedules, a sixth of them at level 4. Level 5 keeps every declaration.
 
 A rolling upgrade from 0.4.0, a rollback and the rise to level 5 were run on real processes with both SDKs and HTTP. All 39 documents kept their conflicts, wordings and dismissals, and `admin verify` found no difference.

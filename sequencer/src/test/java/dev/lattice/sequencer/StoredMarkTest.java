@@ -63,8 +63,8 @@ class StoredMarkTest {
     void keepsALaterCollisionThroughALateDismissal(Channel channel) {
         var fixture = ConflictFixture.createWithConflict(channel);
         long conflictId = fixture.getOnlyConflict().id();
-        fixture.replaceText("carol", 3, "3[0]0500", "7");
-        fixture.replaceText("dave", 3, "3[0]0500", "9");
+        fixture.replaceText("alice", 3, "3[0]0500", "7");
+        fixture.replaceText("bob", 3, "3[0]0500", "9");
         fixture.failOver();
 
         fixture.dismissConflict(conflictId);
