@@ -73,7 +73,7 @@ final class ClusterRun {
         for (DocumentHistory history : cluster.getCommitCheck().listHistories()) {
             history.checkIntents();
             if (history.hasPendingCheck()) {
-                workload.readDocument(history);
+                workload.readDocumentWithoutEditors(history);
             }
             waitUntil(
                     "the conflict checks of " + history.getDocumentId(),

@@ -117,6 +117,10 @@ public final class Editor {
         scheduleAction();
     }
 
+    String getDocumentId() {
+        return history.getDocumentId();
+    }
+
     boolean isConnected() {
         return session.client.getStatus() != ClientStatus.OFFLINE && !session.hasGenerationMismatch();
     }

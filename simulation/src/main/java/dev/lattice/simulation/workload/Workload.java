@@ -89,9 +89,11 @@ public final class Workload {
         requestSender.close();
     }
 
-    /** A new owner resumes the conflict checks of a document when that is first used. */
-    public void readDocument(DocumentHistory history) {
-        requestSender.startCall(history, new DocumentRequest.ReadContent(0), response -> {});
+    /** A new owner resumes the conflict checks of a document at its first use. An editor's subscription must suffice for that. */
+    public void readDocumentWithoutEditors(DocumentHistory history) {
+        if (editors.stream().noneMatch(editor -> editor.getDocumentId().equals(history.getDocumentId()))) {
+            requestSender.startCall(history, new DocumentRequest.ReadContent(0), response -> {});
+        }
     }
 
     public void stopTyping() {
