@@ -57,8 +57,10 @@ final class LogChecker {
             boolean isRepair = TypingRecord.isRepair(entry.clientId());
             TypingRecord typist = isRepair ? null : typistsByUser.get(entry.user());
             Delta delta = DeltaCodec.decode(entry.delta());
-            if (isRepair && delta.getInsertedLength() + delta.getFormattedLength() > 0) {
-                addViolation(Check.TEXT, describeEntry(seq, entry) + " is a repair that inserts or formats text");
+            if (isRepair && !text.deletesOnlySecondCopies(delta)) {
+                addViolation(
+                        Check.TEXT,
+                        describeEntry(seq, entry) + " is a repair that does more than delete a second copy");
             }
             if (typist != null && delta.isEmpty() && typist.isHiddenEdit(seq)) {
                 hiddenSeqsByUser

@@ -1,5 +1,6 @@
 package dev.lattice.loadgen.check;
 
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +37,23 @@ final class TextChecker {
             deletedTexts.add(deletedText);
         }
         return defect;
+    }
+
+    /** Returns whether {@code delta}, the next entry, only deletes runs that the remaining text has too. */
+    boolean deletesOnlySecondCopies(Delta delta) {
+        var remainingText = new StringBuilder(text.getText());
+        List<String> deletedRuns = new ArrayList<>();
+        int index = 0;
+        for (Component component : delta.getComponents()) {
+            if (component.isDelete() && index + component.length() <= remainingText.length()) {
+                deletedRuns.add(remainingText.substring(index, index + component.length()));
+                remainingText.delete(index, index + component.length());
+            } else {
+                index += component.length();
+            }
+        }
+        return delta.getInsertedLength() + delta.getFormattedLength() == 0
+                && deletedRuns.stream().allMatch(run -> remainingText.indexOf(run) >= 0);
     }
 
     String getText() {

@@ -113,8 +113,8 @@ class DocumentCheckerTest {
     }
 
     @Test
-    void acceptsRepairUnderTypistsNameOnlyIfItDeletes() {
-        for (Delta repair : List.of(Delta.deleteAt(0, 1), Delta.insertAt(0, "#"))) {
+    void acceptsRepairUnderTypistsNameOnlyIfItDeletesASecondCopy() {
+        for (Delta repair : List.of(Delta.deleteAt(0, 1), Delta.deleteAt(0, 2), Delta.insertAt(0, "#"))) {
             var history = new EditingSession(1, 0);
             Delta copies = Delta.insertAt(0, "55");
             List.of(copies, repair).forEach(history.document::applyAccepted);
@@ -123,7 +123,7 @@ class DocumentCheckerTest {
             history.clients.clear();
 
             assertThat(history.findFailedChecks())
-                    .isEqualTo(repair.getInsertedLength() == 0 ? Set.of() : Set.of(Check.TEXT));
+                    .isEqualTo(repair.equals(Delta.deleteAt(0, 1)) ? Set.of() : Set.of(Check.TEXT));
         }
     }
 
