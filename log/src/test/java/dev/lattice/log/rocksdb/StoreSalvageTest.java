@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreSalvageTest {
     private static final int SHARD_COUNT = 3;
@@ -100,16 +101,25 @@ class StoreSalvageTest {
         }
     }
 
-    /**
-     * A seek reads the first block of every later table file of level 0, whatever its end key. With under four files, so
-     * does a point read after a false positive of the Bloom filter.
-     */
+    /** A seek reads the first block of every later table file of level 0, whatever its end key. */
     @Test
     void keepsKeysBeforeTableFileWithBadFirstBlock() throws IOException {
+        assertKeepsKeysBeforeBadFirstBlock(4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With under four files, a point read fails after a false positive of the Bloom filter",
+            withExceptions = AssertionError.class)
+    void keepsKeysBeforeBadFirstBlockInStoreOfThreeFiles() throws IOException {
+        assertKeepsKeysBeforeBadFirstBlock(3);
+    }
+
+    private void assertKeepsKeysBeforeBadFirstBlock(int fileCount) throws IOException {
         int damagedIndex = 100;
         Path source = directory.resolve("store");
         try (var store = RocksDbStore.open(source)) {
-            for (int firstIndex = 0; firstIndex < 200; firstIndex += 50) {
+            for (int firstIndex = 0; firstIndex < 50 * fileCount; firstIndex += 50) {
                 var batch = new WriteBatch();
                 for (int index = firstIndex; index < firstIndex + 50; index++) {
                     batch.put(createKey(DAMAGED_SHARD, index), createValue(DAMAGED_SHARD, index));
