@@ -189,7 +189,7 @@ class ConflictScenarioTest {
         assertThat(answers).hasSize(1);
     }
 
-    private static String runSteps(Channel channel, String text, String steps) {
+    static String runSteps(Channel channel, String text, String steps) {
         var fixture = new ConflictFixture(channel, text.replace('/', '\n'));
         List<Address> deletions = new ArrayList<>();
         for (String step : steps.replace('/', '\n').split(";", -1)) {
