@@ -196,3 +196,60 @@ Two models that wrote none of them read every test that lost lines.
 | `damaged-links.test.ts` | The same assertions, with the page's timeout disabled |
 | `undo-and-caret.test.ts` (`df24668b`) | The workload is capped at the SDK's documented queue limit, and the assertions are stricter |
 | The others | As strict or stricter |
+
+## Second reading of the changes since `3b92e715`
+
+A model that wrote none of them read the changed tests. A verdict is from reading unless it reports a run.
+
+### Fault tests and checkers
+
+| File | Change | Verdict |
+|---|---|---|
+| `ClusterRun`, `Workload` | After seed 574 failed, a read precedes the wait for pending checks | **Weaker than needed**: the read could also wake a stalled check of a document in use. Now only a document without editors is read, and seeds 1 to 1,200 have the same results. An unused document's checks do wait for its next use. The flat 2 s is stricter |
+| `StoreSalvageTest` | Four table files instead of three, because three still failed | **The workload was changed to pass.** Three files are restored as an expected failure, and a known issue |
+| Load generator: `LogChecker`, `DocumentChecker`, `DeliveryTimer` | Accept a `repair:` entry that only deletes | **Weaker than needed**: it could delete any typed text. Each deleted run must now remain elsewhere. A short run meets that by chance |
+| `TypingRecord`, `Typist`, `DocumentCheckerTest` | No untyped entries of the Java client | Stricter |
+| Conformance: `safety.ts`, `checker.test.ts` | Accepts a repair of text that two clients sent as a replacement | Weaker, as repairs require, and narrow |
+| `ConflictCheck`, `DocumentHistory` and its test | Compares with one detector without faults | Stricter at level 5: equal IDs and ranges, and no sealed conflict. Like the old one, it shares the product's rules. Seed 579, outside the suite's range, failed it in this review |
+| `CommitCheck` | After a rollback, a quorum of any record of the epoch counts; after a forced recovery, the smallest majority | As strict in the earlier schedules, which have neither |
+| `Editor`, `EditorSession`, `RequestSender` | Accept generation errors | Sound: only after a forced recovery of that shard |
+| `Deployment`, `ScheduleResult`, `RandomFaultSchedule`, `ScheduleSettings`, `SimulateCommand`, `SimulatedCluster`, `LifecycleUser`, `SimulatedCoordinator`, `MemoryMetadata` | Level 4, coordinator rollbacks, writes by expected value | More cases, and the same limits |
+| `SeedSearchTest` | Two expected failures pass | Both seeds have other schedules now, so they prove nothing. Each cause has a change in the product; only that of the copies has its own test |
+| `MetadataRollbackTest` | One test deleted | Sound: it asserted a removed mechanism, and `LostMoveTest` asserts the outcome |
+| `DamageLocatorTest` | One call per 64 bad blocks | Sound: the same key is required, for longer runs |
+| `VerificationTest`, `ShardRecoveryPlannerTest`, `ZooKeeperMetadataStoreTest`, `ReportedRecordsTest`, `ForeignClusterTest`, `MemberMonitorTest`, `DecoderFuzzTest` | Other epochs and signatures | As strict |
+| `TestCluster`, `RevocationTest` | Repeats a 429 that has `Retry-After` | Weaker, as the API prescribes. A needless 429 no longer fails these tests; the test of the quota sends once |
+| The SDK's `safety-oracle.ts` (new) | Exemptions that followed its reports | Each matches a rule of `docs/conflicts.md`, but two are wider: any fragment with whitespace between two online typists, and every other fault of a letter that was ever duplicated |
+| `scripts/test.sh`, `.ci/run`, `test-release.sh`, `test-upgrade.sh` | Suites on their own cores | Every earlier command remains. Every Java test class ends in `Test`, and matches one suite's pattern. `model` and `upgrade` are new |
+| `ColdStartPolicyTest`, `BenchCommandTest`, `SamePositionCommandTest`, the fault suites | Fixed seeds | Repeatable, but only `--stress` tries new seeds, and it does not vary these three tests |
+
+### Deleted tests of the conflict heuristics
+
+About 200 of their rows ran against the new code, in both log orders and on five channels. `PortedConflictScenarioTest` keeps a selection, and `ConflictDisclosureTest` the guesses at deleted text, links and wordings, which had no successor and pass.
+
+| Case that 0.4.0 handled | Result |
+|---|---|
+| `1 000 USD`, with changes to the first digit and to the currency; digit groups with U+066C | Unmarked. **Fixed** |
+| An HTTP edit rewrites a line with a conflict, or moves a concurrently deleted word; a wording repeats a clause that it moved | Unmarked or wrong. **Fixed** at level 5 |
+| At level 4, the merge of two users is a wording for the third | Now withheld |
+| At level 4, that move, and a restore of a merge after a failover | **Open**, with expected failures |
+| A client without declarations copies a conflict and then deletes it, or another user pastes its cut | **Open**, with an expected failure for the first |
+| Equal text that a declaring client inserts without a source; a user who saw the mark retypes the junction; an Enter in a deleted line, which leaves an empty one; a join with a line that another user formats | Unmarked by the new rules |
+| A line format beside a split by a declaring client | Unmarked by the owner, because such a client repairs or marks it |
+| Edits are saved while a freeze waits for a stalled disk | Had no successor. Ported, and passes |
+| A list or a freeze gets `overloaded` after 15 s | That timeout is gone, and only the gateway's 60 s remain. The manual still promised it. A ported test requires a complete list after a stall |
+| `CheckCostTest`, with a small heap | No successor. `DetectorLimitsTest` counts work, not memory |
+| Pacer, announcements, provisional originals, retractions, empty edits | Deleted with their code |
+
+### The other files
+
+| Files | Verdict |
+|---|---|
+| The SDK's deleted conflict and undo tests, `conflicts.test.ts`, `line-formats.test.ts`, `undo.test.ts` | Compared by test name and by their author's list, not row by row. The successors use the real owner, but require only an overlapping mark. `100100` after an undo is a worse result, which the changelog names |
+| The editor's `editor-window.ts`, `clock.ts`, `scenario.ts` | **Weaker**: every browser test stops the editing clock, so only the browser benchmark runs the real one |
+| `concurrent-drafting`, `conflicts`, `concurrent-lines`, `composition`, `format-gaps`, `highlights` | Scripted orders instead of delays, and the number of conflicts is now checked. Three patterns are looser. The composition's remote edit moved by one index, because the old one is a conflict now |
+| `unsaved-edits`, `token-renewal`, `long-reconnection`, `http-streams`, `history`, `proxies.ts`, `browser.ts` | The same assertions, with a page's timeout disabled or with other users. A stopped proxy resets connections instead of refusing them |
+| `copying`, `paste-meaning`, `paste-sources`, `long-document`, `remote-edits-and-view`, `convergence` | As strict or stricter |
+| `RedlineCreditsPropertyTest`, `RedlineAuthorsTest`, `VersionComparisonTest`, `ConflictClusterTest` | Changed with a documented result. The first now accepts a replaced word's formatter; the last shows only a version that the user may read |
+| `NegotiationTest`, `LatticeClientTest`, `OriginalReportTest` | Deleted with announcements and empty edits |
+| `StoredFormatTest`, `RandomDocumentLog`, `DeletionTest`, `ArchitectureTest`, the SDK's fakes and seeds, and files that only gained lines | As strict |
