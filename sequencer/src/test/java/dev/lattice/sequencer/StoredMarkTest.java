@@ -72,7 +72,10 @@ class StoredMarkTest {
                 new DocumentRequest.ResolveConflict(fixture.getOnlyConflict().id(), false, 3));
         fixture.failOver();
 
-        assertThat(fixture.readMarkedText()).isEqualTo("Pay <3790500> now");
+        // At level 4 the users of a loaded mark count as further clients, and among four the adjacent words are marked
+        // too.
+        assertThat(fixture.readMarkedText())
+                .isEqualTo(channel.featureLevel == 4 ? "<Pay 3790500 >now" : "Pay <3790500> now");
         fixture.dismissConflict(fixture.getOnlyConflict().id());
         assertThat(fixture.listConflicts("")).isEmpty();
     }
