@@ -101,6 +101,25 @@ class FreezeConflictTest {
         assertThat(getErrorCode(fixture.gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
     }
 
+    @Test
+    void refusesRequestsWhoseCheckStallsAndDoesNotFreezeLater() {
+        var fixture = ConflictFixture.createWithConflict(Channel.DECLARED_STREAM);
+        fixture.replaceText("carol", 3, "300500", "700");
+        fixture.log.commitsEntries = false;
+        fixture.node.runForMillis(2000);
+        long freezeId = fixture.gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        long listId = fixture.gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.ListConflicts(""));
+        fixture.node.runForMillis(12_000);
+
+        assertThat(List.of(freezeId, listId))
+                .map(id -> getErrorCode(fixture.gateway.awaitResponse(id)))
+                .containsOnly(ErrorCode.OVERLOADED);
+        fixture.log.commitsEntries = true;
+        fixture.node.runForMillis(1000);
+        fixture.replaceText("carol", 4, "700", "800");
+        assertThat(fixture.readMarkedText()).isEqualTo("Pay 800 now");
+    }
+
     /** An edit arrives in every millisecond, so no round ends at the last entry unless edits are held. */
     @ParameterizedTest
     @ValueSource(ints = {1, 50})

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.ConflictFixture.Channel;
@@ -130,8 +131,9 @@ class PortedConflictScenarioTest {
         fixture.node.runForMillis(20_000);
         fixture.node.disk.setStalled(false);
 
-        assertThat(((DocumentResponse.Conflicts) fixture.gateway.awaitResponse(listId)).conflicts())
-                .hasSize(1);
+        assertThat(FakeGateway.getErrorCode(fixture.gateway.awaitResponse(listId)))
+                .isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(fixture.listConflicts("")).hasSize(1);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.conflict.ConflictQuery;
 import dev.lattice.sequencer.conflict.MarkEdit;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -16,12 +17,16 @@ import dev.lattice.store.DocumentReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Marks, dismisses or lists conflicts, or requires that there are none. Each request is safe to repeat. */
 record ConflictRequest(ServiceContext context, DocumentLog document, Responder respond) {
     /** A mark follows its characters through this many entries, and only its indexes through earlier ones. */
     private static final int MAX_MARK_AGE_ENTRIES = 4096;
+
+    /** Shorter than the timeout after which a gateway closes its whole request link. */
+    private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
@@ -159,6 +164,24 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
     }
 
     private void addQuery(ConflictQuery query) {
-        context.conflictWorkers().addQuery(document, query);
+        boolean[] hasTimedOut = {false};
+        EventLoop.Timer timer = context.loop().schedule(CHECK_TIMEOUT_NANOS, () -> {
+            hasTimedOut[0] = true;
+            respond.accept(Failures.createOverloaded("edits are still being checked for conflicts"));
+        });
+        ConflictQuery.Handler handler = (seq, conflicts, isFinal) -> {
+            boolean isAnswered = hasTimedOut[0] || query.handler().tryAnswer(seq, conflicts, isFinal);
+            if (isAnswered) {
+                timer.cancel();
+            }
+            return isAnswered;
+        };
+        context.conflictWorkers()
+                .addQuery(document, new ConflictQuery(query.edit(), query.needsCommit(), handler, failure -> {
+                    timer.cancel();
+                    if (!hasTimedOut[0]) {
+                        query.onFailure().accept(failure);
+                    }
+                }));
     }
 }
