@@ -210,7 +210,7 @@ A model that wrote none of them read the changed tests. A verdict is from readin
 | Load generator: `LogChecker`, `DocumentChecker`, `DeliveryTimer` | Accept a `repair:` entry that only deletes | **Weaker than needed**: it could delete any typed text. Each deleted run must now remain elsewhere. A short run meets that by chance |
 | `TypingRecord`, `Typist`, `DocumentCheckerTest` | No untyped entries of the Java client | Stricter |
 | Conformance: `safety.ts`, `checker.test.ts` | Accepts a repair of text that two clients sent as a replacement | Weaker, as repairs require, and narrow |
-| `ConflictCheck`, `DocumentHistory` and its test | Compares with one detector without faults | Stricter at level 5: equal IDs and ranges, and no sealed conflict. Like the old one, it shares the product's rules. Seed 579, outside the suite's range, failed it in this review |
+| `ConflictCheck`, `DocumentHistory` and its test | Compares with one detector without faults | Stricter at level 5: equal IDs and ranges, and no sealed conflict. Like the old one, it shares the product's rules. Seed 579, outside the suite's range, fails it because of [a known issue at level 4](conflict-worker.md#open) |
 | `CommitCheck` | After a rollback, a quorum of any record of the epoch counts; after a forced recovery, the smallest majority | As strict in the earlier schedules, which have neither |
 | `Editor`, `EditorSession`, `RequestSender` | Accept generation errors | Sound: only after a forced recovery of that shard |
 | `Deployment`, `ScheduleResult`, `RandomFaultSchedule`, `ScheduleSettings`, `SimulateCommand`, `SimulatedCluster`, `LifecycleUser`, `SimulatedCoordinator`, `MemoryMetadata` | Level 4, coordinator rollbacks, writes by expected value | More cases, and the same limits |
@@ -237,7 +237,7 @@ About 200 of their rows ran against the new code, in both log orders and on five
 | Equal text that a declaring client inserts without a source; a user who saw the mark retypes the junction; an Enter in a deleted line, which leaves an empty one; a join with a line that another user formats | Unmarked by the new rules |
 | A line format beside a split by a declaring client | Unmarked by the owner, because such a client repairs or marks it |
 | Edits are saved while a freeze waits for a stalled disk | Had no successor. Ported, and passes |
-| A list or a freeze gets `overloaded` after 15 s | That timeout is gone, and only the gateway's 60 s remain. The manual still promised it. A ported test requires a complete list after a stall |
+| A list or a freeze gets `overloaded` after 15 s | That timeout had been deleted with its test, although the manual promised it. **Restored**, with tests |
 | `CheckCostTest`, with a small heap | No successor. `DetectorLimitsTest` counts work, not memory |
 | Pacer, announcements, provisional originals, retractions, empty edits | Deleted with their code |
 
@@ -251,5 +251,6 @@ About 200 of their rows ran against the new code, in both log orders and on five
 | `unsaved-edits`, `token-renewal`, `long-reconnection`, `http-streams`, `history`, `proxies.ts`, `browser.ts` | The same assertions, with a page's timeout disabled or with other users. A stopped proxy resets connections instead of refusing them |
 | `copying`, `paste-meaning`, `paste-sources`, `long-document`, `remote-edits-and-view`, `convergence` | As strict or stricter |
 | `RedlineCreditsPropertyTest`, `RedlineAuthorsTest`, `VersionComparisonTest`, `ConflictClusterTest` | Changed with a documented result. The first now accepts a replaced word's formatter; the last shows only a version that the user may read |
+| `StoredMarkTest` (new) | Two users instead of four, and a wider mark at level 4, since a crowd's mark covers adjacent words. With four users the later collision is still marked |
 | `NegotiationTest`, `LatticeClientTest`, `OriginalReportTest` | Deleted with announcements and empty edits |
 | `StoredFormatTest`, `RandomDocumentLog`, `DeletionTest`, `ArchitectureTest`, the SDK's fakes and seeds, and files that only gained lines | As strict |
