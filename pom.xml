@@ -19,6 +19,7 @@
     <module>history</module>
     <module>conflict</module>
     <module>sequencer</module>
+    <module>docx</module>
     <module>gateway</module>
     <module>client</module>
     <module>loadgen</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>dev.lattice</groupId>
         <artifactId>lattice-sequencer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lattice</groupId>
+        <artifactId>lattice-docx</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

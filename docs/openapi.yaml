@@ -31,6 +31,8 @@ paths:
                   properties:
                     ops: { type: array, items: { type: object, required: [insert] } }
                 text: { type: string, description: Cleaned as a paste is. Gets a final newline if it has none. }
+          application/vnd.openxmlformats-officedocument.wordprocessingml.document:
+            schema: { type: string, format: binary }
       responses:
         "201":
           description: The document is saved.
@@ -42,6 +44,10 @@ paths:
                 properties:
                   id: { type: string }
                   seq: { $ref: "#/components/schemas/Seq" }
+                allOf:
+                  - description: Only the response to a DOCX file has omissions.
+                    properties:
+                      omissions: { $ref: "#/components/schemas/Omissions" }
         default: { $ref: "#/components/responses/Problem" }
     get:
       operationId: readDocument
@@ -404,6 +410,31 @@ paths:
                 properties:
                   seq: { $ref: "#/components/schemas/Seq" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/convert:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    post:
+      operationId: convertFile
+      summary: Returns the content of a DOCX file, and stores nothing.
+      x-required-role: editor
+      requestBody:
+        required: true
+        content:
+          application/vnd.openxmlformats-officedocument.wordprocessingml.document:
+            schema: { type: string, format: binary }
+      responses:
+        "200":
+          description: What an import would store.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [content, omissions]
+                properties:
+                  content: { $ref: "#/components/schemas/Delta" }
+                  omissions: { $ref: "#/components/schemas/Omissions" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/export:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
@@ -413,7 +444,7 @@ paths:
       summary: Renders the current or a past version with clause numbers, or as the canonical JSON that a freeze hashes.
       x-required-role: viewer
       parameters:
-        - { name: format, in: query, schema: { type: string, enum: [text, html, json], default: text } }
+        - { name: format, in: query, schema: { type: string, enum: [text, html, json, docx], default: text } }
         - $ref: "#/components/parameters/VersionSeq"
         - $ref: "#/components/parameters/VersionTime"
       responses:
@@ -422,6 +453,7 @@ paths:
           content:
             text/plain: { schema: { type: string } }
             text/html: { schema: { type: string } }
+            application/vnd.openxmlformats-officedocument.wordprocessingml.document: { schema: { type: string, format: binary } }
             application/json: { schema: { $ref: "#/components/schemas/Delta" } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/freeze:
@@ -617,6 +649,16 @@ components:
         properties:
           user: { type: string }
           content: { $ref: "#/components/schemas/Delta" }
+    Omissions:
+      type: array
+      description: What an import did not keep, most serious first. docx.md lists the codes.
+      items:
+        type: object
+        required: [code, count, message]
+        properties:
+          code: { type: string }
+          count: { type: integer, minimum: 1 }
+          message: { type: string }
     Seq: { type: integer, format: int64, minimum: 1 }
     Delta:
       type: object

@@ -15,6 +15,10 @@
       <artifactId>lattice-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.lattice</groupId>
+      <artifactId>lattice-docx</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.nimbusds</groupId>
       <artifactId>nimbus-jose-jwt</artifactId>
     </dependency>

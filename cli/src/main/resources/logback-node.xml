@@ -22,6 +22,8 @@
   </logger>
   <!-- Its only error is the refused reconnection of SingleConnectionHostProvider. -->
   <logger name="org.apache.zookeeper.ClientCnxnSocketNIO" level="OFF"/>
+  <!-- It would log the defects of users' files, with their links. -->
+  <logger name="org.apache.poi" level="OFF"/>
   <root level="${LATTICE_LOG_LEVEL:-INFO}">
     <appender-ref ref="queue"/>
   </root>

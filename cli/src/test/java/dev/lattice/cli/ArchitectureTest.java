@@ -24,12 +24,23 @@ class ArchitectureTest {
             "history",
             "conflict",
             "sequencer",
+            "docx",
             "gateway",
             "client",
             "loadgen",
             "cli");
     private static final String[] STATE_MACHINE_PACKAGES = toPackages(Stream.of(
-            "ot", "protocol", "log", "coordination", "store", "history", "conflict", "sequencer", "gateway", "client"));
+            "ot",
+            "protocol",
+            "log",
+            "coordination",
+            "store",
+            "history",
+            "conflict",
+            "sequencer",
+            "docx",
+            "gateway",
+            "client"));
     private static final String[] ADAPTER_PACKAGES = {
         "..netty..", "..rocksdb..", "..zookeeper..", "..disk..", "dev.lattice.gateway.auth.."
     };
@@ -48,7 +59,8 @@ class ArchitectureTest {
         "history, ot protocol runtime store",
         "conflict, ot protocol",
         "sequencer, ot protocol runtime log store history conflict",
-        "gateway, ot protocol runtime",
+        "docx, ot protocol",
+        "gateway, ot protocol runtime docx",
         "client, ot protocol runtime",
         "loadgen, ot protocol runtime client"
     })
@@ -97,6 +109,17 @@ class ArchitectureTest {
                 .orShould()
                 .dependOnClassesThat()
                 .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheDocxReaderUsesPoi() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.lattice.docx.read")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.poi..")
                 .check(CLASSES);
     }
 

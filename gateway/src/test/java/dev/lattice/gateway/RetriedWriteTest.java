@@ -135,7 +135,8 @@ class RetriedWriteTest {
                 0));
         List<Integer> statuses = new ArrayList<>();
         api.admitRequest(
-                new ApiRequest(method, "/v1/documents/deal-42" + subpath, Map.of(), "Bearer " + token, idempotencyKey),
+                new ApiRequest(
+                        method, "/v1/documents/deal-42" + subpath, Map.of(), "Bearer " + token, idempotencyKey, null),
                 admission -> admission.execute(
                         ByteChunks.wrap(body.getBytes(StandardCharsets.UTF_8)),
                         () -> Job.createUnmetered(user),

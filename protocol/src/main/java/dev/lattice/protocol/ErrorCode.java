@@ -10,6 +10,7 @@ public enum ErrorCode {
     UNSUPPORTED_SCHEMA(400, false),
     INVALID_DELTA(400, false),
     SCHEMA_VIOLATION(400, false),
+    INVALID_DOCX(400, false),
     FUTURE_SEQ(400, false),
     INVALID_TOKEN(401, false),
     TOKEN_EXPIRED(401, true),

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.common;
 
+import dev.lattice.docx.DocxException;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -39,6 +40,9 @@ public final class RefusalException extends RuntimeException {
         }
         if (exception instanceof BudgetException refusal) {
             return new RefusalException(refusal.toFailure());
+        }
+        if (exception instanceof DocxException refusal) {
+            return new RefusalException(refusal.getCode(), refusal.getMessage());
         }
         LOGGER.error("Request failed unexpectedly", exception);
         return new RefusalException(ErrorCode.INTERNAL_ERROR, "The gateway failed to process the request");

@@ -2,6 +2,7 @@ package dev.lattice.gateway.export;
 
 import dev.lattice.ot.Component;
 import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.content.Line;
 import java.io.OutputStream;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,7 @@
 package dev.lattice.gateway.export;
 
+import dev.lattice.docx.DocxFormat;
+import dev.lattice.docx.write.DocxExport;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.Optional;
 public enum ExportFormat {
     TEXT("text/plain; charset=utf-8", "txt"),
     HTML("text/html; charset=utf-8", "html"),
+    DOCX(DocxFormat.MEDIA_TYPE, "docx"),
     /** The input of {@link ContentDigest}, so this file has the SHA-256 of a freeze. */
     JSON("application/json", "json");
 
@@ -39,6 +42,7 @@ public enum ExportFormat {
         switch (this) {
             case TEXT -> DocumentExport.writeText(content, output);
             case HTML -> DocumentExport.writeHtml(title, content, output);
+            case DOCX -> DocxExport.writeFile(content, output);
             case JSON -> ContentDigest.writeCanonicalForm(content, output);
         }
     }

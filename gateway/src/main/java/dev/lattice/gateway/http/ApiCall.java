@@ -16,6 +16,7 @@ import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
 import java.io.OutputStream;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -190,6 +192,20 @@ public final class ApiCall {
         return convert(body.size(), () -> parser.apply(body));
     }
 
+    boolean hasMediaType(String mediaType) {
+        return Objects.toString(head.contentType(), "").split(";", 2)[0].strip().equalsIgnoreCase(mediaType);
+    }
+
+    /** Like {@link #parseBody}, for a compressed body, whose size does not bound its cost. */
+    <T> CompletableFuture<T> parseBodyMetered(BiFunction<ByteChunks, CostMeter, T> parser) {
+        return convertOffLoop(body.size(), () -> parser.apply(body, new CostMeter(job)));
+    }
+
+    /** Like {@link #convertInPieces}, for a conversion that is too slow for the event loop at any size. */
+    <T> CompletableFuture<T> convertOffLoop(long byteCount, Supplier<T> conversion) {
+        return queueTask(conversions.general(), byteCount, conversion);
+    }
+
     /** Runs {@code conversion}, which decodes about {@code byteCount} bytes whole, off the event loop unless that is little. */
     public <T> CompletableFuture<T> convert(long byteCount, Supplier<T> conversion) {
         return runTask(
@@ -214,10 +230,13 @@ public final class ApiCall {
     }
 
     private <T> CompletableFuture<T> runTask(TaskQueue queue, long byteCount, Supplier<T> conversion) {
+        return byteCount <= MAX_INLINE_BYTES
+                ? new CompletableFuture<T>().completeAsync(conversion, Runnable::run)
+                : queueTask(queue, byteCount, conversion);
+    }
+
+    private <T> CompletableFuture<T> queueTask(TaskQueue queue, long byteCount, Supplier<T> conversion) {
         var result = new CompletableFuture<T>();
-        if (byteCount <= MAX_INLINE_BYTES) {
-            return result.completeAsync(conversion, Runnable::run);
-        }
         // The output is about as large as the input.
         job.growTo(2 * byteCount);
         queue.addTask(job, conversion, result::complete, result::completeExceptionally);

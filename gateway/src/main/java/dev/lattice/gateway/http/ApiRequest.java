@@ -14,8 +14,9 @@ public record ApiRequest(
         String path,
         Map<String, List<String>> query,
         @Nullable String authorization,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        @Nullable String contentType) {
     public ApiRequest(String method, String path, Map<String, List<String>> query, @Nullable String authorization) {
-        this(method, path, query, authorization, null);
+        this(method, path, query, authorization, null, null);
     }
 }

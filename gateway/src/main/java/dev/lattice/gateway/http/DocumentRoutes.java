@@ -1,6 +1,7 @@
 package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lattice.docx.DocxFormat;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -34,6 +35,9 @@ final class DocumentRoutes {
     private DocumentRoutes() {}
 
     private static CompletableFuture<ApiResponse> createDocument(ApiCall call) {
+        if (call.hasMediaType(DocxFormat.MEDIA_TYPE)) {
+            return DocxRoutes.importDocument(call);
+        }
         return call.parseBody(CreateBody::parseContent)
                 .thenCompose(content -> ContentUpload.createDocument(call, content))
                 .thenApply(committed -> ApiResponse.createJson(201, json -> {

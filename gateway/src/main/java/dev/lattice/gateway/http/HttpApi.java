@@ -23,6 +23,7 @@ public final class HttpApi {
     /** Every route. A test compares them with docs/openapi.yaml. */
     public static final List<ApiRoute> ROUTES = Stream.of(
                     DocumentRoutes.ROUTES,
+                    DocxRoutes.ROUTES,
                     HistoryRoutes.ROUTES,
                     LifecycleRoutes.ROUTES,
                     ConflictRoutes.ROUTES,

@@ -47,10 +47,11 @@ final class LifecycleRoutes {
     private static CompletableFuture<ApiResponse> exportDocument(ApiCall call) {
         ExportFormat format = ExportFormat.findFormat(
                         call.findQueryParameter("format").orElse("text"))
-                .orElseThrow(() -> Json.createMalformed("Parameter format must be text, html or json"));
+                .orElseThrow(() -> Json.createMalformed("Parameter format must be text, html, json or docx"));
         return HistoryRoutes.readSelectedVersion(call)
-                .thenCompose(version ->
-                        call.convertInPieces(version.chunks().size(), () -> createExport(call, version, format)));
+                .thenCompose(version -> format == ExportFormat.DOCX
+                        ? call.convertOffLoop(version.chunks().size(), () -> createExport(call, version, format))
+                        : call.convertInPieces(version.chunks().size(), () -> createExport(call, version, format)));
     }
 
     private static ApiResponse createExport(ApiCall call, DocumentResponse.Content version, ExportFormat format) {

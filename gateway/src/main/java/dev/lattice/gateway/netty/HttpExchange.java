@@ -131,7 +131,8 @@ final class HttpExchange {
                     path,
                     query,
                     head.headers().get(HttpHeaderNames.AUTHORIZATION),
-                    head.headers().get("Idempotency-Key"));
+                    head.headers().get("Idempotency-Key"),
+                    head.headers().get(HttpHeaderNames.CONTENT_TYPE));
             worker.api().admitRequest(request, this::acceptBody, this::refuse);
         }
     }

@@ -1,4 +1,4 @@
-package dev.lattice.gateway.export;
+package dev.lattice.protocol.content;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +8,7 @@ import java.util.Locale;
  * Numbers the lines of a document in order: 1, 1.1, (a), (i), (A), (I), (1), (a), (i) by indent. A level 1 heading restarts
  * the numbering, and a skipped level counts as 1. The editor's clause-numbers.ts implements the same rule.
  */
-final class ClauseCounter {
+public final class ClauseCounter {
     private static final List<String> ROMAN_DIGITS =
             List.of("m", "cm", "d", "cd", "c", "xc", "l", "xl", "x", "ix", "v", "iv", "i");
     private static final int[] ROMAN_VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
@@ -18,7 +18,7 @@ final class ClauseCounter {
     private final List<Integer> counters = new ArrayList<>();
 
     /** Counts the next line, and returns its clause number, its bullet or the empty string. */
-    String createMarker(String block, int indent) {
+    public String createMarker(String block, int indent) {
         if (block.equals("h1")) {
             counters.clear();
         }
@@ -53,7 +53,7 @@ final class ClauseCounter {
         return count == 0 ? "" : formatLetters((count - 1) / LETTER_COUNT) + (char) ('a' + (count - 1) % LETTER_COUNT);
     }
 
-    private static String formatRoman(int count) {
+    public static String formatRoman(int count) {
         var numeral = new StringBuilder();
         int remainder = count;
         for (int index = 0; index < ROMAN_VALUES.length; index++) {

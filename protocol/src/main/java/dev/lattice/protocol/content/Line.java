@@ -1,4 +1,4 @@
-package dev.lattice.gateway.export;
+package dev.lattice.protocol.content;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param block the value of that attribute, or empty; likewise {@code align}
  * @param marker the clause number or the bullet, or empty
  */
-record Line(List<Component> runs, String block, int indent, String align, String marker) {
+public record Line(List<Component> runs, String block, int indent, String align, String marker) {
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
 
-    static void visitLines(ChunkedDelta content, Consumer<Line> visitor) {
+    public static void visitLines(ChunkedDelta content, Consumer<Line> visitor) {
         var counter = new ClauseCounter();
         List<Component> runs = new ArrayList<>();
         content.forEach(component -> {
@@ -45,7 +45,7 @@ record Line(List<Component> runs, String block, int indent, String align, String
     }
 
     /** Returns whether most words are of a right-to-left script, or the first on a tie, as in the editor. */
-    boolean isRightToLeft() {
+    public boolean isRightToLeft() {
         Matcher words = WORD.matcher(runs.stream().map(Component::text).collect(Collectors.joining()));
         int balance = 0;
         int firstDirection = 0;

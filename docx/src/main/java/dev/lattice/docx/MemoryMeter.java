@@ -1,0 +1,8 @@
+package dev.lattice.docx;
+
+/** Accounts for the memory of an import. It may throw any unchecked exception, which ends the import. */
+@FunctionalInterface
+public interface MemoryMeter {
+    /** Reserves {@code byteCount}, or releases memory if it is negative. */
+    void addBytes(long byteCount);
+}

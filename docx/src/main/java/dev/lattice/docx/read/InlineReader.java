@@ -1,0 +1,204 @@
+package dev.lattice.docx.read;
+
+import dev.lattice.docx.Omission;
+import dev.lattice.docx.model.Field;
+import dev.lattice.docx.model.Inline;
+import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.read.Styles.RunStyle;
+import dev.lattice.docx.read.Styles.Style;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the content of one paragraph. It descends into any element that it does not know, so that no run is lost. */
+final class InlineReader {
+    private final Story story;
+    private final ReadContext context;
+    private final FieldStack fields;
+    private final Style paragraphStyle;
+    private final List<Inline> inlines = new ArrayList<>();
+    private @Nullable String link;
+
+    InlineReader(Story story, Style paragraphStyle) {
+        this.story = story;
+        this.context = story.context();
+        this.fields = story.fields();
+        this.paragraphStyle = paragraphStyle;
+    }
+
+    List<Inline> readInlines(Element container, Set<Effect> revisions) {
+        container.children().forEach(child -> readInline(child, revisions));
+        return inlines;
+    }
+
+    private void readInline(Element element, Set<Effect> revisions) {
+        switch (element.name()) {
+            case "r" -> readRun(element, revisions);
+            case "hyperlink" -> readHyperlink(element, revisions);
+            case "fldSimple" -> {
+                fields.beginField(Element.ABSENT);
+                fields.tryAppendInstruction(element.getAttribute("instr"));
+                separateField();
+                readInlines(element, revisions);
+                endField(context.styles().resolveRun(paragraphStyle, revisions));
+            }
+            case "m:oMath", "m:oMathPara" -> {
+                context.omissions().addOmission(Omission.EQUATIONS);
+                if (element.hasDescendant("ins") || element.hasDescendant("del")) {
+                    context.omissions().addOmission(Omission.TRACKED_CHANGES);
+                }
+                addText(
+                        decodeText(Equations.formatEquation(element), ""),
+                        context.styles().resolveRun(paragraphStyle, revisions));
+            }
+            case "subDoc", "altChunk" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
+            case "pPr", "sdtPr", "sdtEndPr" -> {}
+            default -> readInlines(element, Revisions.enterContainer(element, revisions, context.omissions()));
+        }
+    }
+
+    private void readHyperlink(Element hyperlink, Set<Effect> revisions) {
+        String target = story.links().getOrDefault(hyperlink.getAttribute("r:id"), "");
+        String anchor = hyperlink.getAttribute("anchor");
+        String outerLink = link;
+        link = anchor.isEmpty() ? target : target + "#" + anchor;
+        context.chargeNode(link.length());
+        readInlines(hyperlink, revisions);
+        link = outerLink;
+    }
+
+    private void readRun(Element run, Set<Effect> outerRevisions) {
+        Element properties = run.getChild("rPr");
+        Set<Effect> revisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
+        RunStyle style = context.styles().resolveRun(paragraphStyle, revisions, properties);
+        for (Element child : run.children()) {
+            switch (child.name()) {
+                case "t", "delText" -> {
+                    boolean preservesSpace = child.getAttribute("space").equals("preserve");
+                    addText(
+                            decodeText(
+                                    preservesSpace ? child.text() : child.text().trim(), style.fontName()),
+                            style);
+                }
+                case "instrText" -> fields.tryAppendInstruction(child.text());
+                case "fldChar" -> readFieldCharacter(child, style);
+                case "tab", "ptab" -> addText("\t", style);
+                case "noBreakHyphen" -> addText("\u2011", style);
+                case "softHyphen" -> addText("\u00AD", style);
+                case "br", "cr" -> {
+                    if (List.of("page", "column").contains(child.getAttribute("type"))) {
+                        addInline(new Inline.PageBreak(), style);
+                    } else {
+                        addText(Inline.LINE_BREAK, style);
+                    }
+                }
+                case "sym" -> {
+                    String code = child.getAttribute("char");
+                    int value = code.matches("\\p{XDigit}{1,6}") ? Integer.parseInt(code, 16) : -1;
+                    addText(Symbols.decodeSymbol(value, child.getAttribute("font"), context.omissions()), style);
+                }
+                case "footnoteReference", "endnoteReference" -> readNoteReference(child, style);
+                case "footnoteRef", "endnoteRef" -> {
+                    if (story.note() != null) {
+                        addInline(story.note(), style);
+                    }
+                }
+                case "commentReference" -> context.omissions().addOmission(Omission.COMMENTS);
+                case "drawing", "pict" -> readDrawing(child, style, revisions);
+                case "object", "contentPart" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
+                case "pgNum", "dayShort", "dayLong", "monthShort", "monthLong", "yearShort", "yearLong" ->
+                    addInline(new Inline.FieldStart(new Field(child.name(), List.of())), style);
+                case "ruby" -> {
+                    readInlines(child.getChild("rubyBase"), revisions);
+                    addText("(", style);
+                    readInlines(child.getChild("rt"), revisions);
+                    addText(")", style);
+                }
+                case "rPr", "delInstrText" -> {}
+                default -> readInline(child, revisions);
+            }
+        }
+    }
+
+    private void readFieldCharacter(Element character, RunStyle style) {
+        switch (character.getAttribute("fldCharType")) {
+            case "begin" -> fields.beginField(character.getChild("ffData"));
+            case "separate" -> separateField();
+            default -> endField(style);
+        }
+    }
+
+    private void separateField() {
+        fields.separateField().filter(field -> !fields.isInInstruction()).ifPresent(field -> {
+            context.chargeNode(0);
+            inlines.add(new Inline.FieldStart(field));
+        });
+    }
+
+    private void endField(RunStyle style) {
+        separateField();
+        addText(decodeText(fields.endField(), ""), style);
+    }
+
+    private void readNoteReference(Element reference, RunStyle style) {
+        var mark = new Inline.NoteMark(reference.name().equals("endnoteReference"), reference.getAttribute("id"));
+        if (story.note() == null && addInline(mark, style)) {
+            context.chargeNode(mark.id().length());
+            context.sections().addNote(mark, reference.isAttributeOn("customMarkFollows"));
+        }
+    }
+
+    private void readDrawing(Element drawing, RunStyle style, Set<Effect> revisions) {
+        int previousCount = inlines.size();
+        if (style.format().hasEffect(Effect.HIDDEN)) {
+            context.omissions().addOmission(Omission.HIDDEN_TEXT);
+        } else if (drawing.hasDescendant("other:chart") || drawing.hasDescendant("other:relIds")) {
+            context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
+            readShapeText(drawing, style, revisions);
+        } else {
+            readShapeText(drawing, style, revisions);
+            if (inlines.size() == previousCount
+                    || drawing.hasDescendant("other:pic")
+                    || drawing.hasDescendant("other:imagedata")) {
+                addInline(new Inline.Image(), style);
+            }
+        }
+    }
+
+    private void readShapeText(Element shape, RunStyle style, Set<Effect> revisions) {
+        if (shape.name().equals("txbxContent")) {
+            var boxStory = new Story(context, story.links(), story.note());
+            addInline(new Inline.TextBox(BlockReader.readBlocks(boxStory, revisions, shape)), style);
+        } else if (shape.name().equals("other:textpath")) {
+            addText(decodeText(shape.getAttribute("string"), ""), style);
+        } else {
+            shape.children().forEach(child -> readShapeText(child, style, revisions));
+        }
+    }
+
+    private String decodeText(String text, String fontName) {
+        return Symbols.decodeText(text, fontName, context.omissions());
+    }
+
+    private void addText(String text, RunStyle style) {
+        if (!text.isEmpty() && !fields.tryAppendInstruction(text)) {
+            context.meter().addBytes(2L * text.length());
+            addInline(new Inline.Run(text, style.format(), link == null ? fields.getLink() : link), style);
+        }
+    }
+
+    /** Returns whether Word displays {@code inline}. */
+    private boolean addInline(Inline inline, RunStyle style) {
+        if (fields.isInInstruction()) {
+            return false;
+        }
+        if (style.format().hasEffect(Effect.HIDDEN)) {
+            context.omissions().addOmission(Omission.HIDDEN_TEXT);
+            return false;
+        }
+        context.chargeNode(0);
+        inlines.add(inline);
+        return true;
+    }
+}

@@ -1,0 +1,244 @@
+package dev.lattice.docx.read;
+
+import dev.lattice.docx.DocxException;
+import dev.lattice.docx.DocxFormat;
+import dev.lattice.docx.MemoryMeter;
+import dev.lattice.docx.model.RunFormat;
+import dev.lattice.docx.model.RunFormat.Effect;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Resolves properties through the document's defaults, its styles and direct formatting (ECMA-376, 17.7). */
+final class Styles {
+    /** A paragraph style and a character style that both set one of these cancel each other. */
+    private static final Set<String> TOGGLE_PROPERTIES = Set.of("b", "bCs", "i", "iCs", "strike", "caps", "vanish");
+
+    /** Other properties are not read, which also bounds the size of a resolved style. */
+    private static final Set<String> VALUE_PROPERTIES = Set.of(
+            "dstrike",
+            "u",
+            "vertAlign",
+            "position",
+            "highlight",
+            "shd",
+            "rtl",
+            "cs",
+            "lang",
+            "rFonts",
+            "jc",
+            "bidi",
+            "outlineLvl",
+            "pageBreakBefore",
+            "numId",
+            "ilvl",
+            "left",
+            "hanging");
+
+    private static final int STYLE_BYTES = 3_000;
+    /** Text that is raised or lowered by this many half-points reads as a superscript or a subscript. */
+    private static final int MIN_SCRIPT_OFFSET = 6;
+
+    /** Properties by name. An absent one is {@link Element#ABSENT}. */
+    record Properties(Map<String, Element> values) {
+        static final Properties NONE = new Properties(Map.of());
+
+        Element getProperty(String name) {
+            return values.getOrDefault(name, Element.ABSENT);
+        }
+
+        /** Returns these properties, overridden by the children of a {@code pPr} or an {@code rPr}. */
+        Properties withOverrides(Element container) {
+            if (container.children().isEmpty()) {
+                return this;
+            }
+            Map<String, Element> merged = new HashMap<>(values);
+            for (Element property : container.children()) {
+                switch (property.name()) {
+                    case "numPr" -> property.children().forEach(child -> putProperty(merged, child));
+                    case "ind" -> {
+                        putIfSet(merged, "left", property, "left", "start");
+                        putIfSet(merged, "hanging", property, "hanging", "firstLine");
+                    }
+                    case "rFonts" -> putIfSet(merged, "rFonts", property, "ascii", "asciiTheme");
+                    case "lang" -> putIfSet(merged, "lang", property, "val", "val");
+                    default -> putProperty(merged, property);
+                }
+            }
+            return new Properties(merged);
+        }
+
+        private static void putProperty(Map<String, Element> values, Element property) {
+            if (TOGGLE_PROPERTIES.contains(property.name()) || VALUE_PROPERTIES.contains(property.name())) {
+                values.put(property.name(), property);
+            }
+        }
+
+        /** Some elements hold several properties, which are inherited separately. */
+        private static void putIfSet(
+                Map<String, Element> values, String key, Element property, String name, String alias) {
+            if (property.attributes().containsKey(name) || property.attributes().containsKey(alias)) {
+                values.put(key, property);
+            }
+        }
+    }
+
+    /** @param numberedStyleIds the inheritance chain from this style to the nearest one that names a list */
+    record Style(String name, Properties paragraph, Properties run, List<String> numberedStyleIds) {}
+
+    /** The format of a run, with the properties that its text depends on. */
+    record RunStyle(RunFormat format, String fontName, String language) {}
+
+    private final MemoryMeter meter;
+    private final Map<String, Element> definitions = new HashMap<>();
+    private final Map<String, Style> resolvedStyles = new HashMap<>();
+    private final Map<RunFormat, RunFormat> sharedFormats = new HashMap<>();
+    private final Properties paragraphDefaults;
+    private final Properties runDefaults;
+    private String defaultStyleId = "";
+
+    Styles(Element root, MemoryMeter meter) {
+        this.meter = meter;
+        Element defaults = root.getChild("docDefaults");
+        paragraphDefaults =
+                Properties.NONE.withOverrides(defaults.getChild("pPrDefault").getChild("pPr"));
+        runDefaults =
+                Properties.NONE.withOverrides(defaults.getChild("rPrDefault").getChild("rPr"));
+        for (Element style : root.getChildren("style")) {
+            definitions.put(style.getAttribute("styleId"), style);
+            if (style.isAttributeOn("default") && style.getAttribute("type").equals("paragraph")) {
+                defaultStyleId = style.getAttribute("styleId");
+            }
+        }
+        definitions.remove("");
+    }
+
+    /** Returns the number of styles that the document has used so far. */
+    int getUsedStyleCount() {
+        return (int)
+                resolvedStyles.keySet().stream().filter(id -> !id.isEmpty()).count();
+    }
+
+    Style getParagraphStyle(String styleId) {
+        return getStyle(definitions.containsKey(styleId) ? styleId : defaultStyleId);
+    }
+
+    Style getStyle(String styleId) {
+        return resolvedStyles.computeIfAbsent(definitions.containsKey(styleId) ? styleId : "", this::resolveStyle);
+    }
+
+    private Style resolveStyle(String styleId) {
+        meter.addBytes(STYLE_BYTES);
+        Deque<Element> chain = new ArrayDeque<>();
+        Set<String> visitedIds = new HashSet<>();
+        String id = styleId;
+        for (Element style = definitions.get(id); style != null && visitedIds.add(id); style = definitions.get(id)) {
+            DocxException.requireAtMost("styleDepth", visitedIds.size(), DocxFormat.MAX_NESTING_DEPTH);
+            DocxException.requireAtMost("stylePropertyCount", countProperties(style), DocxFormat.MAX_NESTING_DEPTH);
+            chain.addFirst(style);
+            id = style.getChild("basedOn").getValue();
+        }
+        var resolved = new Style("", paragraphDefaults, Properties.NONE, List.of());
+        List<String> numberedStyleIds = new ArrayList<>();
+        for (Element style : chain) {
+            Element paragraph = style.getChild("pPr");
+            if (paragraph.getChild("numPr").isPresent()) {
+                numberedStyleIds.clear();
+            }
+            numberedStyleIds.add(0, style.getAttribute("styleId"));
+            resolved = new Style(
+                    style.getChild("name").getValue().toLowerCase(Locale.ROOT),
+                    resolved.paragraph.withOverrides(paragraph),
+                    resolved.run.withOverrides(style.getChild("rPr")),
+                    numberedStyleIds);
+        }
+        return resolved;
+    }
+
+    static int countProperties(Element style) {
+        return style.children().size()
+                + style.getChild("pPr").children().size()
+                + style.getChild("pPr").getChild("numPr").children().size()
+                + style.getChild("rPr").children().size();
+    }
+
+    /**
+     * @param revisions the effects of the tracked changes that contain the run
+     * @param containers {@code rPr} elements, of which a later one overrides an earlier one
+     */
+    RunStyle resolveRun(Style paragraphStyle, Set<Effect> revisions, Element... containers) {
+        Properties direct = Properties.NONE;
+        String styleId = "";
+        for (Element container : containers) {
+            direct = direct.withOverrides(container);
+            styleId = container.getChild("rStyle").attributes().getOrDefault("val", styleId);
+        }
+        var layers = new RunLayers(direct, getStyle(styleId).run, paragraphStyle.run, runDefaults);
+        Set<Effect> effects = layers.computeEffects();
+        Set<Effect> inherited = EnumSet.copyOf(effects);
+        inherited.removeAll(new RunLayers(direct, Properties.NONE, Properties.NONE, Properties.NONE).computeEffects());
+        effects.addAll(revisions);
+        return new RunStyle(
+                sharedFormats.computeIfAbsent(new RunFormat(effects, inherited), format -> format),
+                layers.getProperty("rFonts").getAttribute("ascii"),
+                layers.getProperty("lang").getValue());
+    }
+
+    private record RunLayers(Properties direct, Properties character, Properties paragraph, Properties defaults) {
+        Element getProperty(String name) {
+            for (Properties layer : List.of(direct, character, paragraph)) {
+                if (layer.getProperty(name).isPresent()) {
+                    return layer.getProperty(name);
+                }
+            }
+            return defaults.getProperty(name);
+        }
+
+        boolean isOn(String name) {
+            boolean toggles = TOGGLE_PROPERTIES.contains(name)
+                    && !direct.getProperty(name).isPresent()
+                    && !defaults.getProperty(name).isOn();
+            return toggles
+                    ? character.getProperty(name).isOn()
+                            ^ paragraph.getProperty(name).isOn()
+                    : getProperty(name).isOn();
+        }
+
+        Set<Effect> computeEffects() {
+            Set<Effect> effects = EnumSet.noneOf(Effect.class);
+            boolean isComplexScript = isOn("rtl") || isOn("cs");
+            String script = getProperty("vertAlign").getValue();
+            int offset = script.endsWith("script")
+                    ? 0
+                    : getProperty("position").findInteger().orElse(0);
+            String fill = getProperty("shd").getAttribute("fill");
+            for (Effect effect : Effect.values()) {
+                boolean applies = switch (effect) {
+                    case BOLD -> isOn(isComplexScript ? "bCs" : "b");
+                    case ITALIC -> isOn(isComplexScript ? "iCs" : "i");
+                    case UNDERLINE -> isOn("u") && !getProperty("u").getValue().isEmpty();
+                    case STRIKE -> isOn("strike") || isOn("dstrike");
+                    case SUPERSCRIPT -> script.equals("superscript") || offset >= MIN_SCRIPT_OFFSET;
+                    case SUBSCRIPT -> script.equals("subscript") || offset <= -MIN_SCRIPT_OFFSET;
+                    case CAPITALS -> isOn("caps");
+                    case HIGHLIGHT ->
+                        isOn("highlight")
+                                || !List.of("", "auto", "ffffff", "FFFFFF").contains(fill);
+                    case HIDDEN -> isOn("vanish");
+                    case INSERTED, DELETED -> false;
+                };
+                if (applies) {
+                    effects.add(effect);
+                }
+            }
+            return effects;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.lattice.docx.read;
+
+import dev.lattice.docx.DocxException;
+import dev.lattice.docx.MemoryMeter;
+import dev.lattice.docx.Omission;
+import dev.lattice.docx.Omissions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import javax.xml.stream.XMLStreamException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.poi.openxml4j.exceptions.InvalidFormatException;
+import org.apache.poi.openxml4j.opc.OPCPackage;
+import org.apache.poi.openxml4j.opc.PackagePart;
+import org.apache.poi.openxml4j.opc.PackageRelationship;
+import org.apache.poi.openxml4j.opc.PackageRelationshipCollection;
+import org.apache.poi.openxml4j.opc.PackagingURIHelper;
+import org.apache.poi.openxml4j.opc.TargetMode;
+import org.apache.poi.poifs.filesystem.FileMagic;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a DOCX file. It follows no external relationship, and holds nothing but memory. */
+final class WordPackage {
+    private static final int MAGIC_BYTES = 64;
+    /** The name of the stream in which an OLE2 file holds an encrypted package. */
+    private static final byte[] ENCRYPTED_STREAM_NAME = "EncryptedPackage".getBytes(StandardCharsets.UTF_16LE);
+
+    private final MemoryMeter meter;
+    private final OPCPackage parts;
+    private final PackagePart mainPart;
+    private @Nullable RuntimeException meterFailure;
+
+    WordPackage(byte[] file, MemoryMeter meter, Omissions omissions) {
+        this.meter = meter;
+        requireZip(file);
+        try {
+            var source = new ZipSource(file, this::chargeOpening);
+            if (source.getEntry("[Content_Types].xml") == null) {
+                throw createFormatError();
+            }
+            parts = OPCPackage.open(source);
+            mainPart = findTarget(parts.getRelationships(), "officeDocument")
+                    .filter(part -> part.getContentType().matches(".*(wordprocessingml|ms-word).*"))
+                    .orElseThrow(WordPackage::createFormatError);
+            source.finishOpening();
+            omissions.addOmissions(Omission.METADATA, source.getMetadataCount());
+        } catch (IOException | InvalidFormatException | RuntimeException exception) {
+            // POI wraps what its source throws, and reports some defects of a file with unchecked exceptions.
+            if (meterFailure != null) {
+                throw meterFailure;
+            }
+            DocxException cause = ExceptionUtils.throwableOfType(exception, DocxException.class);
+            throw cause != null
+                    ? cause
+                    : DocxException.createDamaged("its ZIP archive or its list of parts is invalid");
+        }
+    }
+
+    private void chargeOpening(long byteCount) {
+        try {
+            meter.addBytes(byteCount);
+        } catch (RuntimeException exception) {
+            meterFailure = exception;
+            throw exception;
+        }
+    }
+
+    private static void requireZip(byte[] file) {
+        FileMagic magic = FileMagic.valueOf(Arrays.copyOf(file, MAGIC_BYTES));
+        if (magic == FileMagic.OLE2) {
+            int length = ENCRYPTED_STREAM_NAME.length;
+            throw IntStream.rangeClosed(0, file.length - length)
+                            .anyMatch(offset ->
+                                    Arrays.equals(file, offset, offset + length, ENCRYPTED_STREAM_NAME, 0, length))
+                    ? createEncryptionError()
+                    : DocxException.createInvalid("The file has an older Office format, such as DOC. Save it as DOCX");
+        }
+        if (magic != FileMagic.OOXML) {
+            throw createFormatError();
+        }
+    }
+
+    static DocxException createEncryptionError() {
+        return DocxException.createInvalid("The file is encrypted. Save a copy without a password");
+    }
+
+    static DocxException createFormatError() {
+        return DocxException.createInvalid("The file is not a Word document in DOCX format");
+    }
+
+    PackagePart getMainPart() {
+        return mainPart;
+    }
+
+    /** @param type the last segment of the relationship type, which strict and transitional files share */
+    Optional<PackagePart> findPart(String type) {
+        try {
+            return findTarget(mainPart.getRelationships(), type);
+        } catch (InvalidFormatException | IllegalArgumentException exception) {
+            throw DocxException.createDamaged("the relationship of type=" + type + " is invalid");
+        }
+    }
+
+    Optional<PackagePart> findPartById(String relationshipId) {
+        try {
+            PackageRelationship relationship = mainPart.getRelationship(relationshipId);
+            return relationship == null ? Optional.empty() : resolveTarget(relationship);
+        } catch (InvalidFormatException | IllegalArgumentException exception) {
+            throw DocxException.createDamaged("the relationship of a header or footer is invalid");
+        }
+    }
+
+    private Optional<PackagePart> findTarget(PackageRelationshipCollection relationships, String type)
+            throws InvalidFormatException {
+        for (PackageRelationship relationship : relationships) {
+            if (relationship.getRelationshipType().endsWith("/relationships/" + type)) {
+                return Optional.of(resolveTarget(relationship)
+                        .orElseThrow(() -> DocxException.createDamaged("the part of type=" + type + " is missing")));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<PackagePart> resolveTarget(PackageRelationship relationship) throws InvalidFormatException {
+        return relationship.getTargetMode() == TargetMode.EXTERNAL
+                ? Optional.empty()
+                : Optional.ofNullable(parts.getPart(PackagingURIHelper.createPartName(relationship.getTargetURI())));
+    }
+
+    /** Returns the targets of the hyperlinks by ID, as written. POI replaces one that {@link java.net.URI} rejects. */
+    Map<String, String> readLinks(PackagePart part) {
+        Map<String, String> links = new HashMap<>();
+        PackagePart relationships = parts.getPart(PackagingURIHelper.getRelationshipPartName(part.getPartName()));
+        if (relationships != null) {
+            for (Element relationship : readPart(relationships).children()) {
+                if (relationship.getAttribute("Type").endsWith("/hyperlink")) {
+                    links.put(relationship.getAttribute("Id"), relationship.getAttribute("Target"));
+                }
+            }
+        }
+        return links;
+    }
+
+    Element readPartOfType(String type) {
+        return findPart(type).map(this::readPart).orElse(Element.ABSENT);
+    }
+
+    Element readPart(PackagePart part) {
+        return readPart(part, child -> {});
+    }
+
+    /** See {@link XmlReader} for {@code bodyVisitor}. */
+    Element readPart(PackagePart part, Consumer<Element> bodyVisitor) {
+        try (InputStream input = part.getInputStream()) {
+            return new XmlReader(meter, bodyVisitor).readRoot(input);
+        } catch (IOException | XMLStreamException exception) {
+            throw DocxException.createDamaged("part=" + part.getPartName().getName() + " is not readable XML");
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.lattice.gateway.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lattice.docx.DocxImport;
+import dev.lattice.docx.Omission;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.codec.DeltaJson;
+import dev.lattice.runtime.budget.CostMeter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Imports DOCX files. See docs/docx.md. */
+final class DocxRoutes {
+    static final List<ApiRoute> ROUTES = List.of(new ApiRoute(
+            "POST",
+            "/v1/documents/{id}/convert",
+            Role.EDITOR,
+            DocumentRoutes.MAX_CREATE_BODY_BYTES,
+            DocxRoutes::convertFile));
+
+    /** The budget is shared by all threads, so an import reserves in steps of this size. */
+    private static final int RESERVATION_BYTES = 64 << 10;
+
+    private DocxRoutes() {}
+
+    static CompletableFuture<ApiResponse> importDocument(ApiCall call) {
+        return call.parseBodyMetered(DocxRoutes::parseFile)
+                .thenCompose(file -> ContentUpload.createDocument(call, file.content())
+                        .thenApply(committed -> ApiResponse.createJson(201, json -> {
+                            json.writeStringField("id", call.getDocumentId());
+                            json.writeNumberField("seq", committed.seq());
+                            writeOmissions(json, file.omissions());
+                        })));
+    }
+
+    private static CompletableFuture<ApiResponse> convertFile(ApiCall call) {
+        return call.parseBodyMetered(DocxRoutes::parseFile)
+                .thenCompose(file -> call.convertInPieces(
+                        file.content().size(),
+                        () -> call.renderJson(file.content().size(), json -> {
+                            json.writeFieldName("content");
+                            DeltaJson.writePieces(json, new ChunkedDelta(file.content())::forEach);
+                            writeOmissions(json, file.omissions());
+                        })));
+    }
+
+    private static DocxImport parseFile(ByteChunks body, CostMeter meter) {
+        long[] usedBytes = {body.size()};
+        try {
+            meter.addBytes(body.size());
+            DocxImport file = DocxImport.convertFile(body.joinChunks(), byteCount -> {
+                // Throws once the client has left.
+                meter.addCost(1);
+                usedBytes[0] += byteCount;
+                if (usedBytes[0] > meter.getByteCount()) {
+                    meter.addBytes(usedBytes[0] - meter.getByteCount() + RESERVATION_BYTES);
+                }
+            });
+            meter.releaseBytes(Math.max(0, meter.getByteCount() - file.content().size()));
+            return file;
+        } catch (InvalidDeltaException exception) {
+            throw RefusalException.fromInvalidDelta(exception);
+        } catch (CostMeter.TooCostlyException exception) {
+            throw new RefusalException(
+                    ErrorCode.DOCUMENT_TOO_LARGE,
+                    "The DOCX file needs more of the gateway than one request may have: " + exception.getMessage());
+        }
+    }
+
+    private static void writeOmissions(JsonGenerator json, Map<Omission, Integer> omissions) throws IOException {
+        json.writeArrayFieldStart("omissions");
+        for (Map.Entry<Omission, Integer> omission : omissions.entrySet()) {
+            json.writeStartObject();
+            json.writeStringField("code", omission.getKey().getCode());
+            json.writeNumberField("count", omission.getValue());
+            json.writeStringField("message", omission.getKey().getMessage());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.lattice.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.docx.DocxFormat;
+import dev.lattice.docx.write.DocxExport;
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.http.ApiRequest;
+import dev.lattice.gateway.http.ApiResponse;
+import dev.lattice.gateway.http.ConversionQueues;
+import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.runtime.budget.MemoryBudget;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DocxRoutesTest {
+    private static final String PATH = "/v1/documents/imported";
+
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final MemoryBudget budget = new MemoryBudget(16 << 20);
+    private final HttpApi api = new HttpApi(
+            fixture.core,
+            new ConversionQueues.Permits()
+                    .createQueues(fixture.gatewayProcess, fixture.gatewayProcess.createExecutor()));
+
+    @Test
+    void importsAFileAndExportsTheSameBytes() {
+        byte[] file = createFile("Pay 100\n");
+
+        assertThat(readText(sendRequest("PUT", PATH, Map.of(), file)))
+                .startsWith(
+                        "{\"id\":\"imported\",\"seq\":1,\"omissions\":[{\"code\":\"styles\",\"count\":1,\"message\":");
+        ApiResponse export = sendRequest("GET", PATH + "/export", Map.of("format", List.of("docx")), new byte[0]);
+
+        assertThat(export.contentType()).isEqualTo(DocxFormat.MEDIA_TYPE);
+        assertThat(export.body().joinChunks()).isEqualTo(file);
+    }
+
+    @Test
+    void convertsAFileWithoutStoringIt() {
+        assertThat(readText(sendRequest("POST", PATH + "/convert", Map.of(), createFile("Pay 100\n"))))
+                .startsWith("{\"content\":{\"ops\":[{\"insert\":\"Pay 100\\n\"}]},\"omissions\":[");
+        assertThat(sendRequest("GET", PATH, Map.of(), new byte[0]).status()).isEqualTo(404);
+    }
+
+    @Test
+    void createsNothingFromAnInvalidFileOrOneThatExceedsTheMemoryShare() {
+        assertThat(readText(sendRequest("PUT", PATH, Map.of(), new byte[0]))).contains("\"invalid_docx\"");
+        assertThat(readText(sendRequest("PUT", PATH, Map.of(), createFile("\n".repeat(40_000)))))
+                .contains("\"document_too_large\"");
+
+        assertThat(sendRequest("GET", PATH, Map.of(), new byte[0]).status()).isEqualTo(404);
+        assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    private static byte[] createFile(String text) {
+        var output = new ByteArrayOutputStream();
+        DocxExport.writeFile(new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(Delta.insertAt(0, text)))), output);
+        return output.toByteArray();
+    }
+
+    private static String readText(ApiResponse response) {
+        return new String(response.body().joinChunks(), StandardCharsets.UTF_8);
+    }
+
+    /** Also checks that the event loop has not answered by itself, however small the body. */
+    private ApiResponse sendRequest(String method, String path, Map<String, List<String>> query, byte[] body) {
+        long expiryMillis = fixture.gatewayProcess.getWallClockMillis() + 3_600_000;
+        String token = fixture.createToken(new Grant("alice", "Alice", "*", Role.EDITOR, true, expiryMillis, 0, 0));
+        Job job = budget.startJob("alice", body.length);
+        List<ApiResponse> responses = new ArrayList<>();
+        api.admitRequest(
+                new ApiRequest(
+                        method, path, query, "Bearer " + token, null, DocxFormat.MEDIA_TYPE + "; charset=binary"),
+                admission -> {
+                    admission.execute(
+                            ByteChunks.wrap(body),
+                            () -> job,
+                            responses::add,
+                            refusal -> responses.add(ApiResponse.createProblem(refusal)));
+                    assertThat(responses).isEmpty();
+                },
+                refusal -> responses.add(ApiResponse.createProblem(refusal)));
+        fixture.runMillis(1_000);
+        job.close();
+        return responses.get(0);
+    }
+}
