@@ -23,6 +23,7 @@ export interface TokenOptions {
   role?: "viewer" | "editor" | "admin";
   history?: boolean;
   name?: string;
+  document?: string;
 }
 
 /** Runs `./lattice` and returns its standard output. Rejects if the exit code is not 0. */
@@ -53,8 +54,11 @@ export class LocalCluster {
   }
 
   /** Returns a token for every document. */
-  createToken(user: string, { role = "editor", history = false, name }: TokenOptions = {}): Promise<string> {
-    const flags = ["--user", user, "--document", "*", "--role", role, ...(history ? ["--history"] : [])];
+  createToken(
+    user: string,
+    { role = "editor", history = false, name, document = "*" }: TokenOptions = {},
+  ): Promise<string> {
+    const flags = ["--user", user, "--document", document, "--role", role, ...(history ? ["--history"] : [])];
     if (name !== undefined) flags.push("--name", name);
     return runLattice("token", "--data-dir", this.dataDirectory, ...flags);
   }

@@ -1,6 +1,7 @@
 import { canonicalizeDelta } from "./delta/canonical-form.js";
-import type { DeltaLike } from "./delta/delta.js";
+import { Delta, type DeltaLike } from "./delta/delta.js";
 import { LiveDocument } from "./document/live-document.js";
+import { createDocxBody, type DocxConversion, type DocxFile, type DocxImport } from "./docx.js";
 import { LatticeError, wrapError } from "./errors.js";
 import { HttpHistory } from "./history/http-history.js";
 import type { AbortOptions, DocumentHistory } from "./history/types.js";
@@ -42,6 +43,18 @@ export class BaseClient implements Client {
     if (typeof content === "string") body = { text: content };
     else if (content !== undefined) body = { content: { ops: canonicalizeDelta(content) } };
     return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body, signal });
+  }
+
+  async importDocx(id: string, file: DocxFile, { signal }: AbortOptions = {}): Promise<DocxImport> {
+    requireDocumentId(id);
+    return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body: createDocxBody(file), signal });
+  }
+
+  async convertDocx(id: string, file: DocxFile, { signal }: AbortOptions = {}): Promise<DocxConversion> {
+    requireDocumentId(id);
+    const options = { method: "POST", body: createDocxBody(file), idempotent: true, signal };
+    const { content, omissions } = await this.requestJson<DocxConversion>(`/v1/documents/${id}/convert`, options);
+    return { content: new Delta(content), omissions };
   }
 
   async deleteDocument(id: string, { frozenSeq }: { frozenSeq?: number } = {}): Promise<void> {

@@ -10,6 +10,7 @@ export {
 } from "./delta/schema.js";
 export { splitWords } from "./delta/words.js";
 export { getInsertedText } from "./document/rejection.js";
+export type { DocxConversion, DocxFile, DocxImport, Omission } from "./docx.js";
 export { LatticeError } from "./errors.js";
 export type * from "./history/types.js";
 export type * from "./storage/edit-store.js";

@@ -53,8 +53,13 @@ export async function sendRequest(
   const urls = shuffleItems(runtime, settings.urls);
   let deadlineMillis = runtime.getTimeMillis() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
-  const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
-  const uploadMillis = (json?.length ?? 0) / MIN_BYTES_PER_MILLISECOND;
+  const payload =
+    body instanceof Blob
+      ? new Uint8Array(await body.arrayBuffer())
+      : body === undefined
+        ? undefined
+        : new TextEncoder().encode(JSON.stringify(body));
+  const uploadMillis = (payload?.length ?? 0) / MIN_BYTES_PER_MILLISECOND;
   let maxDeadlineMillis = deadlineMillis + MAX_TIMEOUT_EXTENSION_MILLIS;
   const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : createRandomId(runtime, IDEMPOTENCY_KEY_LENGTH);
   let isOutcomeUnknown = false;
@@ -69,16 +74,16 @@ export async function sendRequest(
         throw isOutcomeUnknown && !signal.aborted ? wrapError(error, "unavailable", UNKNOWN_OUTCOME_MESSAGE) : error;
       },
     );
-    if (json !== undefined) headers.set("content-type", "application/json");
+    if (payload !== undefined) headers.set("content-type", body instanceof Blob ? body.type : "application/json");
     if (idempotencyKey !== null) headers.set("idempotency-key", idempotencyKey);
     const timeoutMillis = Math.min(
       deadlineMillis - runtime.getTimeMillis(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS * 2 ** Math.floor(timeoutCount / TIMEOUTS_PER_DOUBLING) : Infinity,
     );
     const sendAttempt: AttemptSender = (attemptSignal, slowUpload) =>
-      fetchResponse(runtime, url, { method, headers, body: json }, attemptSignal, timeoutMillis, slowUpload);
+      fetchResponse(runtime, url, { method, headers, body: payload }, attemptSignal, timeoutMillis, slowUpload);
     // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
-    const expectsSlowUpload = json !== undefined && (!isIdempotent || timeoutCount > 0);
+    const expectsSlowUpload = payload !== undefined && (!isIdempotent || timeoutCount > 0);
     const slowUpload = expectsSlowUpload ? { probeUrl: `${gatewayUrl}/healthz`, maxMillis: uploadMillis } : null;
     const startMillis = runtime.getTimeMillis();
     const { result, transferMillis, isFromApi, hasTimedOut } = await (isIdempotent && slowUpload

@@ -1,4 +1,5 @@
 import type { Delta, DeltaLike } from "./delta/delta.js";
+import type { DocxConversion, DocxFile, DocxImport } from "./docx.js";
 import type { LatticeError } from "./errors.js";
 import type { AbortOptions, DocumentHistory } from "./history/types.js";
 import type { EditStore } from "./storage/edit-store.js";
@@ -275,7 +276,7 @@ export interface LatticeDocument {
 export interface RequestOptions {
   /** Default: "GET". */
   method?: string;
-  /** Sent as JSON. */
+  /** Sent as JSON, except that a `Blob` is sent as it is, with its type. */
   body?: unknown;
   /** Whether the request may be repeated after a failure. Default: true for GET, HEAD, PUT and DELETE. */
   idempotent?: boolean;
@@ -292,6 +293,10 @@ export interface Client {
     content?: string | DeltaLike,
     options?: AbortOptions,
   ): Promise<{ id: string; seq: number }>;
+  /** Like `createDocument`, from a Word file. Show the omissions to the user. */
+  importDocx(id: string, file: DocxFile, options?: AbortOptions): Promise<DocxImport>;
+  /** Returns what `importDocx` would store, to insert into the existing document `id`. Changes nothing. */
+  convertDocx(id: string, file: DocxFile, options?: AbortOptions): Promise<DocxConversion>;
   /**
    * Deletes the document and its history permanently. Needs the role "admin". A frozen document also needs `frozenSeq`,
    * the `seq` of its freeze.

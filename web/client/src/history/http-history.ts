@@ -74,6 +74,11 @@ export class HttpHistory implements Api.DocumentHistory {
     }
   }
 
+  async exportDocx(selector?: Api.VersionSelector): Promise<Uint8Array<ArrayBuffer>> {
+    const path = this.#formatPath("/export", { format: "docx", ...(selector && convertSelector(selector)) });
+    return new Uint8Array(await (await this.#client.request(path)).arrayBuffer());
+  }
+
   async exportDocument(format: Api.ExportFormat, selector?: Api.VersionSelector): Promise<string> {
     const path = this.#formatPath("/export", { format, ...(selector && convertSelector(selector)) });
     // Response.text() would drop a U+FEFF at the start of the document.

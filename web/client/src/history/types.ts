@@ -81,6 +81,8 @@ export interface DocumentHistory {
   readFreeze(options?: AbortOptions): Promise<Freeze | null>;
   /** Renders the selected or else the current version, with clause numbers. */
   exportDocument(format: ExportFormat, selector?: VersionSelector): Promise<string>;
+  /** Returns the selected or else the current version as a Word file. */
+  exportDocx(selector?: VersionSelector): Promise<Uint8Array<ArrayBuffer>>;
 }
 
 export interface FreezeOptions extends AbortOptions {

@@ -1,4 +1,5 @@
 import type { Client, LatticeDocument } from "@lattice-docs/client";
+import { Download } from "lucide";
 import { EditorBinding } from "../binding/editor-binding.js";
 import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
 import { createConflictPanel } from "../conflicts/conflict-panel.js";
@@ -6,15 +7,17 @@ import { createConflictPlugin } from "../conflicts/conflict-plugin.js";
 import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
 import { createKeymapPlugins } from "../editing/keymap.js";
 import { createLinkClickPlugin } from "../editing/link-click-plugin.js";
+import { downloadExport } from "../history/download-export.js";
 import { HistoryPanel } from "../history/history-panel.js";
 import { reportRestores } from "../history/restore-notice.js";
 import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
 import type { EditorContext } from "./context.js";
-import { createElement } from "./dom.js";
+import { createButton, createElement } from "./dom.js";
 import { reportRefusedEdit, reportUnsavedEdits } from "./edit-notices.js";
 import logoUrl from "./logo.svg";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
+import { createOpenButton } from "./open-file.js";
 import { createOutline } from "./outline.js";
 import { confineCopyToDocument } from "./page-copy.js";
 import { createParticipantList } from "./participant-list.js";
@@ -63,8 +66,12 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
 function createHeader(context: EditorContext, historyButton: HTMLElement): HTMLElement {
   const actions = createElement("div", { className: "header-actions" }, createParticipantList(context), historyButton);
   const { client, liveDocument, notices, binding } = context;
+  actions.append(createButton("Download", () => void downloadExport(context, "docx", null), Download));
   if (liveDocument.role !== "viewer")
-    actions.append(createNewDocumentButton(client, notices, () => binding.view.focus()));
+    actions.append(
+      createOpenButton(context),
+      createNewDocumentButton(client, notices, () => binding.view.focus()),
+    );
   return createElement(
     "header",
     { className: "header" },

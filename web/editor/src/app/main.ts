@@ -8,6 +8,7 @@ import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
+import { createImportButton } from "./open-file.js";
 import { isFinalFailure, showStoredText } from "./stored-text.js";
 import { TokenRenewal } from "./token-renewal.js";
 import { connectHostPage } from "./token-sources.js";
@@ -78,9 +79,12 @@ async function openLinkedDocument(): Promise<void> {
     if (context.liveDocument.role === "viewer") showStoredText(token, context.notices).catch(console.error);
   } catch (error) {
     const { role, doc } = token.claims;
-    const mayCreate = hasCode(error, "document_not_found") && role !== "viewer" && doc?.endsWith("*");
+    const mayCreate = hasCode(error, "document_not_found") && role !== "viewer";
     const notices = new NoticeList();
-    const details = mayCreate ? [createNewDocumentButton(client, notices), notices.element] : [notices.element];
+    const details: HTMLElement[] = [];
+    if (mayCreate && doc?.endsWith("*")) details.push(createNewDocumentButton(client, notices));
+    if (mayCreate) details.push(createImportButton(client, notices, link.documentId));
+    details.push(notices.element);
     if (hasCode(error, "token_expired") && (await hasStoredEdits(link.documentId))) {
       details.push(
         createElement("p", {}, "Your unsaved changes stay in this browser until you open the new link here."),

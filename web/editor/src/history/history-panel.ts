@@ -1,18 +1,17 @@
-import type { DocumentHistory, ExportFormat, Version } from "@lattice-docs/client";
+import type { DocumentHistory, Version } from "@lattice-docs/client";
 import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
 import { createButton, createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
 import { readVisibleNames } from "../conflicts/user-names.js";
+import { downloadExport } from "./download-export.js";
 import { showFreezeDialog } from "./freeze-dialog.js";
 import { showNameDialog, showRestoreDialog } from "./version-dialogs.js";
 import { formatTime } from "./version-label.js";
 import { VersionList } from "./version-list.js";
 import { VersionPreview } from "./version-preview.js";
 
-const FILE_EXTENSIONS = { text: "txt", html: "html", json: "json" };
-const EXPORT_NOTICE_DELAY_MILLIS = 2000;
 const REFRESH_INTERVAL_MILLIS = 2000;
 /** A change of a name has no event, so the list is also reloaded at this age. */
 const MAX_LIST_AGE_MILLIS = 15_000;
@@ -47,8 +46,9 @@ export class HistoryPanel {
       createElement(
         "div",
         { className: "export-buttons" },
-        createButton("Export text", () => void this.#downloadExport("text"), Download),
-        createButton("Export HTML", () => void this.#downloadExport("html"), Download),
+        createButton("Export Word", () => void downloadExport(context, "docx", this.#selectedSeq), Download),
+        createButton("Export text", () => void downloadExport(context, "text", this.#selectedSeq), Download),
+        createButton("Export HTML", () => void downloadExport(context, "html", this.#selectedSeq), Download),
       ),
       this.#freezeSection,
       this.#list.element,
@@ -152,7 +152,11 @@ export class HistoryPanel {
         createElement("strong", {}, `Frozen at version ${freeze.seq}`),
         createElement("span", {}, `by ${name}, ${formatTime(freeze.time)}`),
         createElement("span", {}, "SHA-256 ", createElement("code", {}, freeze.sha256)),
-        createButton("Download the file with this hash", () => void this.#downloadExport("json", null), Download),
+        createButton(
+          "Download the file with this hash",
+          () => void downloadExport(this.#context, "json", null),
+          Download,
+        ),
       );
     } catch (error) {
       this.#freezeSection.replaceChildren(describeError(error));
@@ -168,29 +172,5 @@ export class HistoryPanel {
     const advice =
       "Only a version on the screen can be frozen. Wait until it has loaded, choose it again, or go back to the document.";
     showDialog({ title: "The version is not displayed", content: [createElement("p", {}, advice)] });
-  }
-
-  async #downloadExport(format: ExportFormat, seq = this.#selectedSeq): Promise<void> {
-    const { liveDocument, notices } = this.#context;
-    const reportDelay = () =>
-      notices.show("export", {
-        title: "The export is waiting.",
-        message: "It needs a connection, and your changes to be saved.",
-      });
-    const noticeTimer = setTimeout(reportDelay, EXPORT_NOTICE_DELAY_MILLIS);
-    try {
-      if (seq === null && liveDocument.frozenSeq === null) await liveDocument.waitUntilSaved();
-      const content = await this.#history.exportDocument(format, seq === null ? undefined : { seq });
-      notices.hide("export");
-      // This type keeps a browser from ever rendering the file in the editor's origin.
-      const href = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));
-      const download = `${liveDocument.id}${seq === null ? "" : `-v${seq}`}.${FILE_EXTENSIONS[format]}`;
-      createElement("a", { href, download }).click();
-      URL.revokeObjectURL(href);
-    } catch (error) {
-      notices.show("export", { title: "The export failed.", message: describeError(error) });
-    } finally {
-      clearTimeout(noticeTimer);
-    }
   }
 }

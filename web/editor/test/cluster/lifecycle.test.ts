@@ -164,7 +164,11 @@ test("the participant list drops a user who leaves, and never shows a script", a
 });
 
 test.for([
-  { name: "a missing document", expected: "no document with this name", buttons: ["New document"] },
+  {
+    name: "a missing document",
+    expected: "no document with this name",
+    buttons: ["New document", "Open a Word file…"],
+  },
   { name: "a missing document for a viewer", user: "victor" as const, expected: "no document with this name" },
   { name: "an invalid token", token: "a.b.c", expected: "The link is damaged" },
   { name: "an expired token", lifetimeSeconds: -1, expected: "Your link has expired" },
