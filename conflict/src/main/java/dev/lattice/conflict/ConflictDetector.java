@@ -103,6 +103,9 @@ public final class ConflictDetector {
                                     edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT)));
                 }
                 checker.applyEdit(edit, Mode.CHECK);
+                if (!edit.originals().isEmpty()) {
+                    store.clearWordingCache();
+                }
             }
         }
     }

@@ -24,6 +24,8 @@ final class DisputeStore {
 
     private final Window window;
     private final Disputes disputes;
+    private final DisputeLocator locator;
+    private final Wordings wordingReader;
     private final Map<Long, StoredWordings> storedWordings;
 
     /** Disputes of text that was deleted before the window. */
@@ -37,6 +39,8 @@ final class DisputeStore {
     DisputeStore(Window window, Disputes disputes, Checkpoint checkpoint) {
         this.window = window;
         this.disputes = disputes;
+        locator = new DisputeLocator(window, disputes);
+        wordingReader = new Wordings(window, disputes);
         storedWordings = new LinkedHashMap<>(checkpoint.wordings());
         for (Run run : checkpoint.runs()) {
             if (run.seq() < window.baseSeq) {
@@ -66,9 +70,14 @@ final class DisputeStore {
                 .orElse(window.baseSeq);
     }
 
+    void clearWordingCache() {
+        wordingReader.clearCache();
+    }
+
     List<Passage> listPassages() {
         if (listedSeq != window.getHeadSeq() || listedRevision != disputes.getRevision()) {
-            passages = new Passages(window, disputes, window.getHead(), storedWordings).listPassages();
+            passages =
+                    new Passages(window, disputes, window.getHead(), storedWordings).listPassages(locator.listRuns());
             listedSeq = window.getHeadSeq();
             listedRevision = disputes.getRevision();
         }
@@ -76,13 +85,14 @@ final class DisputeStore {
     }
 
     List<OpenConflict> listConflicts() {
-        var reader = new Wordings(window, disputes);
+        wordingReader.startListing();
         List<OpenConflict> conflicts = new ArrayList<>();
         long remainingBytes = MAX_WORDING_BYTES;
         for (Passage passage : listPassages()) {
             StoredWordings stored = findStoredWordings(passage.id(), passage.start(), passage.end());
-            List<Wording> wordings =
-                    stored != null ? stored.wordings() : remainingBytes > 0 ? reader.listWordings(passage) : List.of();
+            List<Wording> wordings = stored != null
+                    ? stored.wordings()
+                    : remainingBytes > 0 ? wordingReader.listWordings(passage) : List.of();
             remainingBytes -= wordings.stream()
                     .mapToLong(wording -> wording.content().length)
                     .sum();
@@ -183,7 +193,7 @@ final class DisputeStore {
     Checkpoint createCheckpoint(long forgottenSeq) {
         long seq = window.getHeadSeq();
         List<Run> runs = new ArrayList<>(oldRuns);
-        List<DisputedRun> presentRuns = Passages.listRuns(disputes, window.getHead(), 0, Integer.MAX_VALUE);
+        List<DisputedRun> presentRuns = locator.listRuns();
         if (presentRuns.size() <= MAX_PRESENT_RUN_COUNT) {
             presentRuns.forEach(run -> runs.add(
                     new Run(seq, run.index(), run.length(), run.dispute().moveRun(run.startId(), 0))));

@@ -43,6 +43,7 @@ final class Disputes {
         if (labeledSeq != window.getHeadSeq()) {
             labeledSeq = window.getHeadSeq();
             nextLabel = labeledSeq * LABELS_PER_ENTRY;
+            window.getEdit(labeledSeq).addsDispute = true;
         }
         runs.updateRuns(
                 (faults & Dispute.LOST_CHANGE) == 0 ? ids : ids.concat(listCopies(ids)), (startId, endId, old) -> {

@@ -45,6 +45,9 @@ final class Edit {
 
     boolean isParty;
 
+    /** Whether a dispute was added while it was the head. */
+    boolean addsDispute;
+
     /** Whether it is one key, continues a run of keys, or corrects what its client has just typed. */
     boolean isTyping;
 

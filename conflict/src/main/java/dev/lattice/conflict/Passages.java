@@ -64,7 +64,11 @@ final class Passages {
     }
 
     List<Passage> listPassages() {
-        List<DisputedRun> runs = listRuns(disputes, version, 0, version.getLength());
+        return listPassages(listRuns(disputes, version, 0, version.getLength()));
+    }
+
+    /** {@code runs} are all disputed runs of the version. */
+    List<Passage> listPassages(List<DisputedRun> runs) {
         for (int index = 0; index < runs.size(); ) {
             int nextIndex = addExactPassage(runs, index);
             index = nextIndex > index ? nextIndex : addPassage(runs, index);

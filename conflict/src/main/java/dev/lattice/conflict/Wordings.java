@@ -6,7 +6,9 @@ import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +23,39 @@ final class Wordings {
     /** How far from its hunk a passage is sought on a screen, at first. */
     private static final int SEARCH_RADIUS = 64;
 
+    private static final Match NO_MATCH = new Match(null, IdList.EMPTY);
+
+    /** The inputs of a search for the text between a passage's neighbors. {@code screen} is compared by identity. */
+    private record Search(Party party, @Nullable IdRope screen, IdList left, long rightId, int passageLength) {}
+
+    /** {@code view} is the searched part of the screen. */
+    private record Match(@Nullable IdList wording, IdList view) {}
+
     private final Window window;
     private final Disputes disputes;
+
+    /** The searches of the current listing and of the one before it. Most passages do not change between two. */
+    private Map<Search, Match> matches = new HashMap<>();
+
+    private Map<Search, Match> previousMatches = Map.of();
+
+    /** Whether the running search has read disputes, so that its result cannot be cached. */
+    private boolean dependsOnDisputes;
 
     Wordings(Window window, Disputes disputes) {
         this.window = window;
         this.disputes = disputes;
+    }
+
+    /** Evicts the searches that the last listing has not used. */
+    void startListing() {
+        previousMatches = matches;
+        matches = new HashMap<>();
+    }
+
+    /** Must follow an entry with originals, which replace the actions of earlier entries. */
+    void clearCache() {
+        matches.clear();
     }
 
     List<Wording> listWordings(Passage passage) {
@@ -59,29 +88,52 @@ final class Wordings {
         if (edit == null || party.screenIndex() < 0) {
             return null;
         }
-        IdRope screen = window.getScreen(edit);
         IdList left = window.getHead().slice(passage.start() - 1, passage.start());
         long rightId = window.getHead().slice(passage.end(), passage.end() + 1).getFirstId();
-        if (Window.getOriginSeq(Math.max(rightId, left.isEmpty() ? 0 : left.getFirstId())) > edit.seq) {
-            // No search can find a neighbor that was inserted later.
+        if (isNeverInView(rightId, party) || (!left.isEmpty() && isNeverInView(left.getFirstId(), party))) {
             return null;
         }
-        for (int radius = SEARCH_RADIUS + ids.getLength(); ; radius *= 16) {
+        var search = new Search(party, edit.screen, left, rightId, ids.getLength());
+        Match match = previousMatches.get(search);
+        dependsOnDisputes = false;
+        match = match == null ? searchScreen(window.getScreen(edit), search) : match;
+        if (!dependsOnDisputes) {
+            matches.put(search, match);
+        }
+        IdList wording = match.wording;
+        return wording != null
+                        && isOffered(wording, party, ids, match.view)
+                        && !revertsLaterEdit(wording, party, passage, ids)
+                ? wording
+                : null;
+    }
+
+    /** No search can find a character that was inserted later, or an unseen key. */
+    private boolean isNeverInView(long id, Party party) {
+        Edit origin = findUnseenOrigin(id, party);
+        return Window.getOriginSeq(id) > party.editSeq() || (origin != null && origin.isTyping);
+    }
+
+    /** Returns the edit that first inserted {@code id}, if it is of another client and {@code party} had not seen it. */
+    private @Nullable Edit findUnseenOrigin(long id, Party party) {
+        long seq = Window.getOriginSeq(id);
+        Edit origin = seq > party.seenSeq() ? window.findEdit(seq) : null;
+        return origin == null || origin.client.equals(party.client()) ? null : origin;
+    }
+
+    private Match searchScreen(IdRope screen, Search search) {
+        Party party = search.party;
+        for (int radius = SEARCH_RADIUS + search.passageLength; ; radius *= 16) {
             int searchStart = Math.max(0, party.screenIndex() - radius);
             IdList view = removeUnseenInserts(screen.slice(searchStart, party.screenIndex() + radius), party);
             window.work.addUnits(view.getRunCount());
-            int start = left.isEmpty() ? 0 : view.indexOf(left.getFirstId()) + 1;
-            int end = view.indexOf(rightId);
-            if ((left.isEmpty() ? searchStart == 0 : start > 0) && end >= 0) {
-                IdList wording = view.slice(start, end);
-                return start <= end
-                                && isOffered(wording, party, ids, view)
-                                && !revertsLaterEdit(wording, party, passage, ids)
-                        ? wording
-                        : null;
+            int start = search.left.isEmpty() ? 0 : view.indexOf(search.left.getFirstId()) + 1;
+            int end = view.indexOf(search.rightId);
+            if ((search.left.isEmpty() ? searchStart == 0 : start > 0) && end >= 0) {
+                return start <= end ? new Match(view.slice(start, end), view) : NO_MATCH;
             }
             if (radius > MAX_WORDING_LENGTH || view.getRunCount() > MAX_WORDING_LENGTH / 16) {
-                return null;
+                return NO_MATCH;
             }
         }
     }
@@ -90,10 +142,8 @@ final class Wordings {
     private IdList removeUnseenInserts(IdList view, Party party) {
         var kept = new IdList.Builder();
         for (int run = 0; run < view.getRunCount(); run++) {
-            Edit origin = window.findEdit(Window.getOriginSeq(view.getRunStart(run)));
+            Edit origin = findUnseenOrigin(view.getRunStart(run), party);
             boolean isRemoved = origin != null
-                    && origin.seq > party.seenSeq()
-                    && !origin.client.equals(party.client())
                     && origin.action != null
                     && (origin.isTyping || isRemovedBy(origin.action.removed(), party));
             kept.addRun(view.getRunStart(run), isRemoved ? view.getRunStart(run) : view.getRunEnd(run));
@@ -103,6 +153,7 @@ final class Wordings {
 
     private boolean isRemovedBy(IdList ids, Party party) {
         boolean[] isRemoved = {!ids.isEmpty() && ids.getRunCount() <= SEARCH_RADIUS};
+        dependsOnDisputes |= isRemoved[0];
         disputes.runs.visitRuns(
                 isRemoved[0] ? ids : IdList.EMPTY,
                 (startId, endId, dispute) -> isRemoved[0] &= dispute != null
