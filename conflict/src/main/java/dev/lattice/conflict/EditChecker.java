@@ -190,6 +190,9 @@ final class EditChecker {
         if (!found.isComplete()) {
             rules.disputeHunk(hunk);
         }
+        if (duplicate == null && repetitions.isEmpty() && isIsolated(hunk, found)) {
+            return 0;
+        }
         if (duplicate == null) {
             for (Repetition repetition : repetitions) {
                 IdList copies = repetition.getOriginal().concat(repetition.getCopy());
@@ -213,6 +216,43 @@ final class EditChecker {
             equalHunks.add(firstHunk);
         }
         return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk), isKnown && !isOwnCopy);
+    }
+
+    /**
+     * Returns whether {@code hunk} is all of the head entry, and the characters around it are undisputed, seen by its author, and equal
+     * on its screen and in the log. Its author has then written every fragment that it creates, and no rule applies.
+     */
+    private boolean isIsolated(Hunk hunk, Collisions found) {
+        Edit edit = hunk.getEdit();
+        Change change = hunk.screenChange;
+        if (change == null
+                || !found.collisions().isEmpty()
+                || !found.unseenDeletions().isEmpty()
+                || hunk.hasLostNeighbor
+                || edit.seq != window.getHeadSeq()
+                || edit.isRepair()
+                || edit.screenBefore == null
+                || edit.action != hunk.action
+                || edit.hunks.size() != 1
+                || edit.changes.size() != 1) {
+            return false;
+        }
+        Change logged = edit.changes.get(0);
+        int radius = Fragments.LONG_RADIUS;
+        if (logged.isFormat()
+                || logged.baseLength() != change.baseLength()
+                || Math.min(logged.index(), radius) != Math.min(change.index(), radius)) {
+            return false;
+        }
+        IdList context = edit.screenBefore.slice(change.index() - radius, change.getEndIndex() + radius);
+        boolean[] isDisputed = {false};
+        disputes.runs.visitRuns(
+                disputes.isEmpty() ? IdList.EMPTY : context.concat(hunk.inserted),
+                (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
+        return !isDisputed[0]
+                && context.equals(
+                        window.getVersion(edit.seq - 1).slice(logged.index() - radius, logged.getEndIndex() + radius))
+                && window.selectSeen(context, edit, hunk.action.seenSeq()).getLength() == context.getLength();
     }
 
     private static boolean includesAll(List<Party> parties, List<Party> others) {

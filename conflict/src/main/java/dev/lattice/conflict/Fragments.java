@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 final class Fragments {
     private static final int CONTEXT_LENGTH = WordBoundaries.CONTEXT_LENGTH;
     static final int SHORT_RADIUS = 24;
-    private static final int LONG_RADIUS = ConflictDetector.MAX_WORD_LENGTH + 2 * CONTEXT_LENGTH;
+    static final int LONG_RADIUS = ConflictDetector.MAX_WORD_LENGTH + 2 * CONTEXT_LENGTH;
 
     /** A filter can remove a sentence that another user is typing. */
     private static final int FILTERED_RADIUS = 512;
