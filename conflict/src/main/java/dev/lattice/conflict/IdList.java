@@ -78,9 +78,17 @@ final class IdList {
         if (start <= 0 && end >= length) {
             return this;
         }
-        var cursor = new Cursor(this);
-        cursor.readIds(Math.max(0, start));
-        return cursor.readIds(end - Math.max(0, start));
+        var result = new Builder();
+        long index = 0;
+        for (int offset = 0; offset < bounds.length && index < end && start < end; offset += 2) {
+            long firstId = bounds[offset] - index;
+            long endIndex = bounds[offset + 1] - firstId;
+            if (endIndex > start) {
+                result.addRun(firstId + Math.max(start, index), firstId + Math.min(end, endIndex));
+            }
+            index = endIndex;
+        }
+        return result.build();
     }
 
     IdList concat(IdList other) {

@@ -19,6 +19,8 @@ final class IdMap<V> {
         V updateRun(long startId, long endId, @Nullable V value);
     }
 
+    private static final int FILTER_KEYS_PER_WORD = 4;
+
     private static final class Run<V> {
         long endId;
         V value;
@@ -32,6 +34,10 @@ final class IdMap<V> {
     /** No run has IDs of two entries, and most entries insert one character, so a lookup seldom descends a tree. */
     private final Map<Long, TreeMap<Long, Run<V>>> runsByOrigin = new HashMap<>();
 
+    /** Has a bit for each key of {@link #runsByOrigin}, modulo its size, so that most failing lookups cause no cache miss. */
+    private long[] originFilter = new long[1];
+
+    private int filterInsertCount;
     private final WorkCounter work;
     private int runCount;
 
@@ -45,7 +51,7 @@ final class IdMap<V> {
 
     @Nullable
     V get(long id) {
-        Run<V> run = findRun(runsByOrigin.get(Window.getOriginSeq(id)), id);
+        Run<V> run = findRun(findOriginRuns(id), id);
         return run == null ? null : run.value;
     }
 
@@ -68,7 +74,7 @@ final class IdMap<V> {
             long endId = ids.getRunEnd(index);
             for (long id = ids.getRunStart(index); id < endId; ) {
                 work.addUnits(1);
-                TreeMap<Long, Run<V>> runs = runsByOrigin.get(Window.getOriginSeq(id));
+                TreeMap<Long, Run<V>> runs = findOriginRuns(id);
                 Run<V> run = findRun(runs, id);
                 long nextId = run == null ? findGapEnd(runs, id, endId) : Math.min(run.endId, endId);
                 visitor.visitRun(id, nextId, run == null ? null : run.value);
@@ -84,7 +90,8 @@ final class IdMap<V> {
             for (long id = ids.getRunStart(index); id < endId; ) {
                 work.addUnits(2);
                 long originSeq = Window.getOriginSeq(id);
-                TreeMap<Long, Run<V>> runs = runsByOrigin.computeIfAbsent(originSeq, key -> new TreeMap<>());
+                TreeMap<Long, Run<V>> runs = findOriginRuns(id);
+                runs = runs == null ? addOrigin(originSeq) : runs;
                 runCount -= runs.size();
                 id = updateFirstRun(runs, id, endId, updater);
                 runCount += runs.size();
@@ -93,6 +100,32 @@ final class IdMap<V> {
                 }
             }
         }
+    }
+
+    private @Nullable TreeMap<Long, Run<V>> findOriginRuns(long id) {
+        long originSeq = Window.getOriginSeq(id);
+        return (originFilter[getFilterIndex(originSeq)] & (1L << originSeq)) == 0 ? null : runsByOrigin.get(originSeq);
+    }
+
+    private TreeMap<Long, Run<V>> addOrigin(long originSeq) {
+        var runs = new TreeMap<Long, Run<V>>();
+        runsByOrigin.put(originSeq, runs);
+        if (++filterInsertCount > FILTER_KEYS_PER_WORD * originFilter.length) {
+            // The new filter has room for at least twice the current keys, and none of the removed ones.
+            filterInsertCount = runsByOrigin.size();
+            originFilter = new long[Integer.highestOneBit(filterInsertCount)];
+            runsByOrigin.keySet().forEach(this::addToFilter);
+        }
+        addToFilter(originSeq);
+        return runs;
+    }
+
+    private void addToFilter(long originSeq) {
+        originFilter[getFilterIndex(originSeq)] |= 1L << originSeq;
+    }
+
+    private int getFilterIndex(long originSeq) {
+        return (int) (originSeq / Long.SIZE) & (originFilter.length - 1);
     }
 
     /** Returns the end of the run that it has updated. */

@@ -69,12 +69,16 @@ final class IdRope {
         }
         int runStart = getLength(node.left);
         int runEnd = runStart + node.runLength;
-        appendRuns(node.left, start, end, result);
+        if (start < runStart) {
+            appendRuns(node.left, start, end, result);
+        }
         if (start < runEnd && end > runStart) {
             long firstId = node.startId - runStart;
             result.addRun(firstId + Math.max(start, runStart), firstId + Math.min(end, runEnd));
         }
-        appendRuns(node.right, start - runEnd, end - runEnd, result);
+        if (end > runEnd) {
+            appendRuns(node.right, start - runEnd, end - runEnd, result);
+        }
     }
 
     private static IdRope insertRun(@Nullable IdRope node, int index, long startId, int count) {

@@ -32,6 +32,10 @@ final class Window {
     private final Document baseContent;
     private final IdRope baseVersion;
     private final List<Edit> edits = new ArrayList<>();
+
+    /** The first inserted character of each edit, so that reading typed text causes no cache misses. */
+    private final StringBuilder firstCharacters = new StringBuilder();
+
     private final Map<EditId, Edit> editsById = new HashMap<>();
     private final Map<Client, Client> clients = new HashMap<>();
 
@@ -112,6 +116,7 @@ final class Window {
         long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
         var edit = new Edit(logged, client, foreignSeq);
         edits.add(edit);
+        firstCharacters.append(edit.insertedText.isEmpty() ? ' ' : edit.insertedText.charAt(0));
         maxUnitCount = work.getUnitCount() + MAX_ENTRY_WORK_UNITS;
         Edit lastOwnEdit = lastEdits.put(client, edit);
         if (lastOwnEdit != null) {
@@ -226,6 +231,8 @@ final class Window {
             int end = (int) (ids.getRunEnd(run) - createId(originSeq, 0));
             if (originSeq == baseSeq) {
                 text.append(baseContent.getText(start, end));
+            } else if (end == 1) {
+                text.append(firstCharacters.charAt((int) (originSeq - baseSeq - 1)));
             } else {
                 text.append(getEdit(originSeq).insertedText, start, end);
             }
@@ -252,9 +259,9 @@ final class Window {
             if (removal != null && (returnEdit == null || returnEdit.seq > author.seq)) {
                 returnEdit = removal.earlierReturnEdit();
             }
-            Edit edit =
-                    returnEdit == null || returnEdit.seq > author.seq ? findEdit(getOriginSeq(startId)) : returnEdit;
-            if (edit == null || edit.seq <= seenSeq || edit.client == author.client) {
+            long seq = returnEdit == null || returnEdit.seq > author.seq ? getOriginSeq(startId) : returnEdit.seq;
+            Edit edit = seq <= seenSeq ? null : findEdit(seq);
+            if (edit == null || edit.client == author.client) {
                 seen.addRun(startId, endId);
             }
         });
