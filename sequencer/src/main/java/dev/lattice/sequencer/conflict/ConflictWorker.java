@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class ConflictWorker implements DocumentLog.Listener {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A round lists every open conflict, so each one postpones the next round. */
+    private static final long INTERVAL_NANOS_PER_CONFLICT = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long MAX_ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Lets many requests share a round. */
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -146,7 +151,9 @@ final class ConflictWorker implements DocumentLog.Listener {
         if (document.getCommittedHead().conflicts().reportedSeq() > result.seq()
                 || announcer.hasChanges()
                 || (entryCount > 0 && !result.conflicts().isEmpty())) {
-            return lastRoundNanos + ROUND_INTERVAL_NANOS - nowNanos;
+            long intervalNanos = ROUND_INTERVAL_NANOS
+                    + INTERVAL_NANOS_PER_CONFLICT * result.conflicts().size();
+            return lastRoundNanos + Math.min(intervalNanos, MAX_ROUND_INTERVAL_NANOS) - nowNanos;
         }
         return result.isStored() ? Long.MAX_VALUE : lastStoreNanos + STORE_INTERVAL_NANOS - nowNanos;
     }
@@ -207,7 +214,8 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     private void checkNextBatch(ConflictChecker loaded, Round round) {
-        runTask(Job.NO_USER, TaskClass.LOOKUP, reader -> {
+        boolean isAwaited = !runningQueries.isEmpty() || !waitingQueries.isEmpty();
+        runTask(Job.NO_USER, isAwaited ? TaskClass.LOOKUP : TaskClass.CONFLICT_CHECK, reader -> {
             EditBatch batch = loaded.readBatch(reader, round);
             Function<DocumentReader, Runnable> check = laterReader -> {
                 Result result = loaded.checkBatch(laterReader, round, batch);

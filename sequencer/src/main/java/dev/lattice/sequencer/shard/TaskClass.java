@@ -11,6 +11,8 @@ public enum TaskClass {
     LOOKUP(64, 8),
     /** The head of a document that no client waits for. Thousands arrive after an owner change. */
     IDLE_LOOKUP(32, 32),
+    /** A round of conflict checks for which no request waits. The limit leaves the other cores to keystrokes. */
+    CONFLICT_CHECK(2, 2),
     /** Work for which a document's keystrokes wait: loading it, or preparing a large edit. */
     SEQUENCING(4, 1),
     /** Other work in proportion to the size of a document. */
@@ -19,8 +21,11 @@ public enum TaskClass {
     HISTORY(3, 1);
 
     /** The size of the read executor at which the slow classes together leave one thread for {@link #LOOKUP}. */
-    public static final int READ_THREAD_COUNT =
-            SEQUENCING.maxRunningCount + CONTENT.maxRunningCount + HISTORY.maxRunningCount + 1;
+    public static final int READ_THREAD_COUNT = CONFLICT_CHECK.maxRunningCount
+            + SEQUENCING.maxRunningCount
+            + CONTENT.maxRunningCount
+            + HISTORY.maxRunningCount
+            + 1;
 
     /** About a millisecond of work. */
     private static final int MAX_SMALL_CONTENT_BYTES = 128 << 10;
