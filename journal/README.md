@@ -127,4 +127,5 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [sequencer-test-strength](sequencer-test-strength.md) | Mutation tests of the sequencer's rules |
 | [code-review](code-review.md) | Defects in the adapters and resource limits that the simulator cannot reach |
 | [real-client-benchmarks](real-client-benchmarks.md) | The SDK and a browser in the benchmark, the closing call, and a text check for overlapping deletes |
+| [local-sites](local-sites.md) | Three sites on one machine: the relays, their accuracy, and a first lost site |
 | [promise-check](promise-check.md) | The independent black-box check of the promises, and its runs |

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the command line of a child process that runs this program, with the JVM options that the launcher uses. */
 public final class JavaLauncher {
@@ -16,14 +17,24 @@ public final class JavaLauncher {
 
     /** Like {@link #createCommand(List)}, and adds conf/NAME.jvm for each of {@code extraProfiles}. */
     public static List<String> createCommand(List<String> arguments, List<String> extraProfiles) {
-        String homeDirectory = System.getProperty("lattice.home");
+        return createCommand(arguments, arguments.get(0), extraProfiles, null);
+    }
+
+    /**
+     * Starts with conf/{@code mainProfile}.jvm, whatever the first argument is.
+     *
+     * @param releaseDirectory another release, whose program and profiles to use
+     */
+    public static List<String> createCommand(
+            List<String> arguments, String mainProfile, List<String> extraProfiles, @Nullable String releaseDirectory) {
+        String homeDirectory = releaseDirectory != null ? releaseDirectory : System.getProperty("lattice.home");
         if (homeDirectory == null) {
             throw new IllegalStateException(
                     "System property lattice.home is not set. Run this command through the lattice script.");
         }
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        var profiles = new ArrayList<>(List.of(arguments.get(0)));
+        var profiles = new ArrayList<>(List.of(mainProfile));
         if (System.getProperty("os.name").equals("Linux")
                 && List.of("gateway", "sequencer").contains(arguments.get(0))) {
             profiles.add("linux");
@@ -37,7 +48,9 @@ public final class JavaLauncher {
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dlattice.home=" + homeDirectory,
                 "-cp",
-                System.getProperty("java.class.path"),
+                releaseDirectory != null
+                        ? Path.of(releaseDirectory, "lib", "lattice.jar").toString()
+                        : System.getProperty("java.class.path"),
                 LatticeCommand.class.getName()));
         command.addAll(arguments);
         return command;

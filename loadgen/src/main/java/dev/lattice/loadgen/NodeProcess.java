@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,10 +32,15 @@ public final class NodeProcess implements AutoCloseable {
 
     /**
      * @param source the script's TypeScript file, relative to the checkout and without its extension
+     * @param caFile PEM certificates that the process also trusts
      * @param handleReport is called on a thread of this process's own, and so is {@code handleExit}
      */
     public NodeProcess(
-            String source, List<String> arguments, Consumer<JsonNode> handleReport, Consumer<Integer> handleExit)
+            String source,
+            List<String> arguments,
+            @Nullable Path caFile,
+            Consumer<JsonNode> handleReport,
+            Consumer<Integer> handleExit)
             throws IOException {
         Path script = getHomeDirectory().resolve("web/editor/target/bench/" + source + ".js");
         if (!Files.exists(script)) {
@@ -43,9 +49,11 @@ public final class NodeProcess implements AutoCloseable {
         }
         var command = new ArrayList<>(List.of("node", "--expose-gc", script.toString()));
         command.addAll(arguments);
-        process = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        var builder = new ProcessBuilder(command);
+        if (caFile != null) {
+            builder.environment().put("NODE_EXTRA_CA_CERTS", caFile.toString());
+        }
+        process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
         input = process.outputWriter(StandardCharsets.UTF_8);
         reader = new Thread(() -> readReports(handleReport, handleExit), "node-" + process.pid());
         reader.start();

@@ -1,7 +1,9 @@
 package dev.lattice.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.cli.EnvironmentDefaults;
+import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
@@ -49,11 +51,10 @@ public final class ClusterOptions {
             throw new IllegalArgumentException(
                     manifestFile + " does not exist. Give --coordinators, or a local cluster's --data-dir.");
         }
-        return Ensemble.parse(
-                new ObjectMapper()
-                        .readTree(manifestFile.toFile())
-                        .path("coordinators")
-                        .asText(),
-                credentials);
+        JsonNode manifest = new ObjectMapper().readTree(manifestFile.toFile());
+        if (credentials == null && manifest.at("/spec/network/tls").asBoolean()) {
+            credentials = new ClusterCredentials(manifestFile.resolveSibling(LocalCluster.CREDENTIALS_DIRECTORY));
+        }
+        return Ensemble.parse(manifest.path("coordinators").asText(), credentials);
     }
 }

@@ -13,6 +13,7 @@ import dev.lattice.loadgen.report.FaultEvent;
 import dev.lattice.loadgen.report.ResultMerger;
 import dev.lattice.loadgen.report.ServerUsage;
 import dev.lattice.loadgen.workload.FaultSpec;
+import dev.lattice.loadgen.workload.NetworkSpec;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.StoredDocuments;
 import dev.lattice.loadgen.workload.Workload;
@@ -122,12 +123,39 @@ public final class BenchCommand implements Callable<Integer> {
         // One gateway more than the connections need, so that the others can take over the clients of a failed one.
         int gatewayCount =
                 Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1);
+        NetworkSpec network = ownClusterOptions.configureNetwork(workload);
+        LocalCluster givenCluster = targetOptions.openLocalCluster();
+        if (givenCluster != null
+                && workload.network().hasSites()
+                && givenCluster.getRelays().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "workload=" + workload.name() + " needs a cluster with --site-round-trip");
+        }
+        if (givenCluster != null || !targetOptions.selectsCluster()) {
+            requireNetwork(
+                    workload, givenCluster != null ? givenCluster.getSpec().resolveNetwork() : network);
+        }
+        if (network.hasSites() && countProcesses(workload) > 1) {
+            // Two sites can take all clients. Each site gets the same number of gateways in each cell.
+            int step = 3 * Math.max(1, workload.cells());
+            gatewayCount = (Math.max(gatewayCount, (3 * countProcesses(workload) + 1) / 2) + step - 1) / step * step;
+        }
         ownClusterOptions.setDefaultCellCount(workload.cells());
         return ownClusterOptions.runOnCluster(
                 targetOptions,
                 gatewayCount,
                 workload.sequencers(),
                 (cluster, directory) -> runBenchmark(plan, cluster, directory));
+    }
+
+    private static void requireNetwork(Workload workload, NetworkSpec network) {
+        if (!network.hasSites() && workload.faults().stream().anyMatch(FaultSpec::affectsLinks)) {
+            throw new IllegalArgumentException("Faults of links need a cluster with --site-round-trip");
+        }
+        if (network.tls() && workload.browser()) {
+            throw new IllegalArgumentException(
+                    "The browser does not trust the generated certificate; add --set browser=false");
+        }
     }
 
     private RunPlan createPlan() {

@@ -29,6 +29,7 @@ final class LoadBalancerProcess implements AutoCloseable {
         process = new NodeProcess(
                 "conformance/src/cluster/load-balancer-process",
                 arguments,
+                null,
                 report -> url.complete(report.required("url").asText()),
                 exitCode -> url.completeExceptionally(new IOException(kind + " did not start; exitCode=" + exitCode)));
     }

@@ -2,10 +2,13 @@ package dev.lattice.cli.bench;
 
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalClusterSpec;
+import dev.lattice.cli.local.LocalNode;
 import dev.lattice.loadgen.cluster.ClusterControl;
+import dev.lattice.loadgen.cluster.SiteControl;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Lets the fault injector and the sampler control a {@link LocalCluster}. */
 record LocalClusterControl(LocalCluster cluster) implements ClusterControl {
@@ -13,14 +16,23 @@ record LocalClusterControl(LocalCluster cluster) implements ClusterControl {
     public List<Node> listNodes() {
         LocalClusterSpec spec = cluster.getSpec();
         return cluster.getNodes().stream()
-                .map(node -> new Node(
-                        node.id(),
-                        node.role(),
-                        spec.getZone(node.id()),
-                        node.pid(),
-                        URI.create(node.monitoringUrl() + "/metrics"),
-                        Path.of(node.dataDir())))
+                .map(node -> convertNode(node, spec.getZone(node.id())))
                 .toList();
+    }
+
+    static Node convertNode(LocalNode node, String zone) {
+        return new Node(
+                node.id(),
+                node.role(),
+                zone,
+                node.pid(),
+                URI.create(node.monitoringUrl() + "/metrics"),
+                Path.of(node.dataDir()));
+    }
+
+    @Override
+    public Optional<SiteControl> findSites() {
+        return cluster.getRelays().isEmpty() ? Optional.empty() : Optional.of(new LocalSiteControl(cluster));
     }
 
     @Override

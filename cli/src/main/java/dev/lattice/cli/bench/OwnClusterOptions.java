@@ -2,7 +2,10 @@ package dev.lattice.cli.bench;
 
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalClusterSpec;
+import dev.lattice.cli.local.NetworkOptions;
 import dev.lattice.cli.node.CrashMarkerFiles;
+import dev.lattice.loadgen.workload.NetworkSpec;
+import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
@@ -10,12 +13,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs a benchmark on the selected cluster, or else on one that it starts and removes. */
 final class OwnClusterOptions {
     private static final int COORDINATOR_COUNT = 3;
     private static final int ZONE_COUNT = 3;
+
+    /** A relay holds two sockets for each, under the common limit of 20,000 open files. */
+    private static final int MAX_CONNECTIONS_PER_RELAY = 7_000;
 
     /** A benchmark, which returns its exit code. {@code cluster} is null if only URLs are known. */
     interface Benchmark {
@@ -49,6 +56,19 @@ final class OwnClusterOptions {
             description = "Where that cluster keeps its data.")
     private Path temporaryDirectory;
 
+    @Mixin
+    private NetworkOptions networkOptions;
+
+    private NetworkSpec defaultNetwork = NetworkSpec.LOOPBACK;
+    private int connectionCount;
+
+    /** Sets what the workload asks of the own cluster's network, and returns that network. */
+    NetworkSpec configureNetwork(Workload workload) {
+        defaultNetwork = workload.network();
+        connectionCount = workload.countConnections();
+        return networkOptions.resolveNetwork(defaultNetwork);
+    }
+
     void setDefaultCellCount(int count) {
         cellCount = cellCount == 0 ? count : cellCount;
     }
@@ -59,6 +79,10 @@ final class OwnClusterOptions {
         if (balancerKind != null && targetOptions.selectsCluster()) {
             throw new IllegalArgumentException(
                     "--load-balancer needs the benchmark's own cluster; give another balancer's URL in --urls");
+        }
+        if (networkOptions.isAnyGiven() && targetOptions.selectsCluster()) {
+            throw new IllegalArgumentException(
+                    "Round trips, --tls and --server-release need the benchmark's own cluster; give them to `cluster start`");
         }
         try (var unused = new InterruptOnExit()) {
             Path directory = Files.createTempDirectory(Files.createDirectories(temporaryDirectory), "lattice-bench-");
@@ -91,7 +115,7 @@ final class OwnClusterOptions {
     }
 
     private LocalClusterSpec createSpec(int gatewayCount, int sequencerCount, int firstPort) {
-        return new LocalClusterSpec(
+        var spec = new LocalClusterSpec(
                 Math.max(gatewayCount, 2 * cellCount),
                 Math.max(sequencerCount, 3 * cellCount),
                 COORDINATOR_COUNT,
@@ -100,6 +124,7 @@ final class OwnClusterOptions {
                 cellCount,
                 ZONE_COUNT,
                 null);
+        return networkOptions.applyOptions(spec, defaultNetwork, connectionCount / MAX_CONNECTIONS_PER_RELAY + 1);
     }
 
     private int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)

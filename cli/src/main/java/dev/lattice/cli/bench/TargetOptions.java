@@ -56,7 +56,9 @@ public final class TargetOptions {
         var issuer = new TokenIssuer(secret, tokenOptions.issuer, tokenOptions.audience);
         Target.TokenSource tokens = createTokenSource(issuer);
         return new Target(
-                gatewayUrls.isEmpty() ? Objects.requireNonNull(cluster).getGatewayUrls() : gatewayUrls, tokens, caFile);
+                gatewayUrls.isEmpty() ? Objects.requireNonNull(cluster).getGatewayUrls() : gatewayUrls,
+                tokens,
+                caFile == null && cluster != null ? cluster.findCaFile() : caFile);
     }
 
     public static Target.TokenSource createTokenSource(TokenIssuer issuer) {

@@ -13,7 +13,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Runs a cluster on this machine, with each node as its own process.",
-        subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class, ClusterCommand.StartNode.class})
+        subcommands = {
+            ClusterCommand.Start.class,
+            ClusterCommand.Stop.class,
+            ClusterCommand.StartNode.class,
+            SiteRelayCommand.class
+        })
 public final class ClusterCommand {
     /** The option that selects a local cluster. */
     static final class DirectoryOption {
@@ -54,6 +59,16 @@ public final class ClusterCommand {
                 description = "The first of 200 ports. Default: as in the previous start, or 8080.")
         private @Nullable Integer basePort;
 
+        @Mixin
+        private NetworkOptions networkOptions;
+
+        @Option(
+                names = "--relays",
+                paramLabel = "N",
+                description =
+                        "The processes that add the round trips, each for 7,000 connections. Default: as in the previous start, or 1.")
+        private @Nullable Integer relayCount;
+
         @Option(names = "--detach", description = "Returns once the cluster is ready, and leaves it running.")
         private boolean detach;
 
@@ -69,6 +84,9 @@ public final class ClusterCommand {
             cluster.start();
             String editorLine = withoutSample ? "" : "\nEditor: " + SampleContract.createEditorLink(cluster);
             System.out.println("Lattice is ready. Gateways: " + cluster.getGatewayUrls() + editorLine);
+            if (cluster.findCaFile() != null) {
+                System.out.println("Clients must trust " + cluster.findCaFile() + ". Commands with --data-dir do.");
+            }
             if (!detach) {
                 System.out.println("Press Ctrl-C to stop.");
                 while (cluster.getNodes().stream()
@@ -86,7 +104,7 @@ public final class ClusterCommand {
                     ? LocalCluster.open(directory.dataDirectory).getSpec()
                     : new LocalClusterSpec(2, 3, 3, 8080);
             int cells = Objects.requireNonNullElse(cellCount, defaults.cellCount());
-            return new LocalClusterSpec(
+            var spec = new LocalClusterSpec(
                     Objects.requireNonNullElse(gatewayCount, Math.max(defaults.gatewayCount(), cells)),
                     Objects.requireNonNullElse(sequencerCount, Math.max(defaults.sequencerCount(), 3 * cells)),
                     Objects.requireNonNullElse(coordinatorCount, defaults.coordinatorCount()),
@@ -94,7 +112,14 @@ public final class ClusterCommand {
                     defaults.shardCount(),
                     cells,
                     defaults.zoneCount(),
-                    null);
+                    null,
+                    null,
+                    0,
+                    defaults.serverRelease());
+            return networkOptions.applyOptions(
+                    spec,
+                    defaults.resolveNetwork(),
+                    Objects.requireNonNullElse(relayCount, Math.max(1, defaults.relayCount())));
         }
     }
 

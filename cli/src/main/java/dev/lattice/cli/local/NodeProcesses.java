@@ -3,6 +3,8 @@ package dev.lattice.cli.local;
 import dev.lattice.cli.EnvironmentDefaults;
 import dev.lattice.cli.JavaLauncher;
 import dev.lattice.cli.local.LocalClusterSpec.NodeSpec;
+import dev.lattice.loadgen.workload.NetworkSpec;
+import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,22 +25,57 @@ final class NodeProcesses {
 
     /** Starts a node, with its output appended to {@link #getLogFile}, and returns its process ID. */
     static long startProcess(ClusterManifest manifest, LocalNode node, Path secretFile) {
-        NodeSpec spec = manifest.spec().getNode(node.id());
-        for (int port : List.of(spec.port(), spec.getMonitoringPort())) {
-            if (!PortRange.isPortFree(port)) {
-                throw new IllegalStateException(
-                        "Port %d of %s is in use. Choose another --base-port.".formatted(port, node.id()));
-            }
+        try {
+            List<String> command = node.role().equals(ClusterManifest.RELAY_ROLE)
+                    ? createRelayCommand(manifest, node)
+                    : createNodeCommand(manifest, node, secretFile);
+            command.add(1, LocalNode.createProcessLabel(node.dataDir()));
+            return startCommand(command, getLogFile(node)).pid();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
-        var arguments = new ArrayList<>(List.of(
-                node.role(), "--bind=" + LocalClusterSpec.HOST, "--monitoring-port=" + spec.getMonitoringPort()));
+    }
+
+    static Process startCommand(List<String> command, Path logFile) throws IOException {
+        var builder = new ProcessBuilder(command);
+        builder.environment().keySet().removeAll(EnvironmentDefaults.DEPLOYMENT_VARIABLES);
+        return builder.redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(logFile.toFile()))
+                .start();
+    }
+
+    static void requireFreePort(String host, int port, String nodeId) {
+        if (!PortRange.isPortFree(host, port)) {
+            throw new IllegalStateException(
+                    "Port %d of %s is in use. Choose another --base-port.".formatted(port, nodeId));
+        }
+    }
+
+    private static List<String> createRelayCommand(ClusterManifest manifest, LocalNode relay) {
+        List<String> arguments = List.of(
+                "cluster",
+                "relay",
+                "--data-dir=" + Path.of(relay.dataDir()).getParent(),
+                Integer.toString(manifest.listRelays().indexOf(relay)));
+        return JavaLauncher.createCommand(arguments, relay.role(), List.of(), null);
+    }
+
+    private static List<String> createNodeCommand(ClusterManifest manifest, LocalNode node, Path secretFile)
+            throws IOException {
+        NodeSpec spec = manifest.spec().getNode(node.id());
+        NetworkSpec network = manifest.spec().resolveNetwork();
+        String bindHost = manifest.spec().getBindHost(spec);
+        requireFreePort(bindHost, spec.port(), node.id());
+        requireFreePort(bindHost, spec.getMonitoringPort(), node.id());
+        var arguments = new ArrayList<>(
+                List.of(node.role(), "--bind=" + bindHost, "--monitoring-port=" + spec.getMonitoringPort()));
         arguments.addAll(
                 switch (node.role()) {
                     case "coordinator" ->
                         List.of(
                                 "--data-dir=" + node.dataDir(),
                                 "--coordinators=" + manifest.coordinators(),
-                                "--address=" + spec.getAddress());
+                                "--address=" + manifest.spec().getAddress(spec));
                     case "sequencer" ->
                         List.of(
                                 "--id=" + node.id(),
@@ -63,20 +100,27 @@ final class NodeProcesses {
                 arguments.add("--advertise-url=" + manifest.spec().getAdvertisedUrl(spec));
             }
         }
-        List<String> command = JavaLauncher.createCommand(
-                arguments, manifest.spec().listJvmProfiles(Runtime.getRuntime().availableProcessors()));
-        command.add(1, LocalNode.createProcessLabel(node.dataDir()));
-        try {
-            Files.createDirectories(Path.of(node.dataDir()));
-            var builder = new ProcessBuilder(command);
-            builder.environment().keySet().removeAll(EnvironmentDefaults.DEPLOYMENT_VARIABLES);
-            return builder.redirectErrorStream(true)
-                    .redirectOutput(Redirect.appendTo(getLogFile(node).toFile()))
-                    .start()
-                    .pid();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+        if (network.hasSites() && node.role().equals("sequencer")) {
+            arguments.add("--advertise=" + SiteLayout.NODE_HOST);
         }
+        if (network.tls()) {
+            arguments.add("--credentials=" + secretFile.resolveSibling(LocalCluster.CREDENTIALS_DIRECTORY));
+            if (node.role().equals("gateway")) {
+                var certificates = new ClusterCredentials(secretFile.resolveSibling(LocalCluster.CLIENT_TLS_DIRECTORY));
+                arguments.add("--tls-certificate=" + certificates.getCertificateFile());
+                arguments.add("--tls-key=" + certificates.getKeyFile());
+            }
+        }
+        List<String> command = JavaLauncher.createCommand(
+                arguments,
+                node.role(),
+                manifest.spec().listJvmProfiles(Runtime.getRuntime().availableProcessors()),
+                manifest.spec().serverRelease());
+        if (network.hasSites()) {
+            command.add(1, SiteLayout.writeHostsFile(node, spec.zone()));
+        }
+        Files.createDirectories(Path.of(node.dataDir()));
+        return command;
     }
 
     /** Returns a file beside the node's data directory, so that replacing the directory keeps the log. */
@@ -122,10 +166,10 @@ final class NodeProcesses {
 
     /** A dying process loses its command line before it closes its sockets and file locks. */
     private static boolean holdsResources(LocalNode node) {
+        URI url = URI.create(node.monitoringUrl());
         return node.findProcess().isPresent()
                 || (node.pid() != 0
                         && ProcessHandle.of(node.pid()).isPresent()
-                        && !PortRange.isPortFree(
-                                URI.create(node.monitoringUrl()).getPort()));
+                        && !PortRange.isPortFree(url.getHost(), url.getPort()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.lattice.cli.local;
 
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.loadgen.http.Target;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -37,7 +38,8 @@ final class SampleContract {
                     .PUT(BodyPublishers.ofString(
                             "{\"content\":" + new String(content.readAllBytes(), StandardCharsets.UTF_8) + "}"))
                     .build();
-            HttpResponse<String> response = HttpClient.newHttpClient().send(request, BodyHandlers.ofString());
+            HttpResponse<String> response =
+                    Target.createHttpClient(cluster.findCaFile()).send(request, BodyHandlers.ofString());
             if (!EXPECTED_STATUSES.contains(response.statusCode())) {
                 throw new IllegalStateException("Cannot create " + DOCUMENT_ID + ": " + response.body());
             }

@@ -13,10 +13,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -41,6 +44,12 @@ public final class CredentialsCommand implements Callable<Integer> {
     /** Writes new credentials into {@code outputDirectory}, which must hold none. */
     public static ClusterCredentials generateCredentials(Path outputDirectory)
             throws IOException, GeneralSecurityException, OperatorCreationException {
+        return generateCredentials(outputDirectory, List.of());
+    }
+
+    /** @param serverNames the hosts for which the certificate is valid, if clients are to check it */
+    public static ClusterCredentials generateCredentials(Path outputDirectory, List<GeneralName> serverNames)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
         var credentials = new ClusterCredentials(outputDirectory);
         if (Files.exists(credentials.getAuthorityFile())) {
             throw new IllegalArgumentException(outputDirectory + " already holds credentials");
@@ -50,10 +59,12 @@ public final class CredentialsCommand implements Callable<Integer> {
         generator.initialize(256);
         KeyPair authorityKeys = generator.generateKeyPair();
         KeyPair nodeKeys = generator.generateKeyPair();
-        writePem(credentials.getAuthorityFile(), signCertificate(AUTHORITY_NAME, authorityKeys, authorityKeys));
+        writePem(
+                credentials.getAuthorityFile(),
+                signCertificate(AUTHORITY_NAME, authorityKeys, authorityKeys, List.of()));
         writePem(
                 credentials.getCertificateFile(),
-                signCertificate(new X500Name("CN=Lattice node"), nodeKeys, authorityKeys));
+                signCertificate(new X500Name("CN=Lattice node"), nodeKeys, authorityKeys, serverNames));
         writePem(credentials.getKeyFile(), new JcaPKCS8Generator(nodeKeys.getPrivate(), null));
         SecretFiles.generateSecret(outputDirectory.resolve(RESUME_SECRET_FILE));
         return credentials;
@@ -66,18 +77,23 @@ public final class CredentialsCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static X509CertificateHolder signCertificate(X500Name subject, KeyPair subjectKeys, KeyPair authorityKeys)
+    private static X509CertificateHolder signCertificate(
+            X500Name subject, KeyPair subjectKeys, KeyPair authorityKeys, List<GeneralName> serverNames)
             throws IOException, OperatorCreationException {
         Instant validFrom = Instant.now().minus(Duration.ofDays(1));
-        return new JcaX509v3CertificateBuilder(
+        var builder = new JcaX509v3CertificateBuilder(
                         AUTHORITY_NAME,
                         new BigInteger(127, new SecureRandom()),
                         Date.from(validFrom),
                         Date.from(validFrom.plus(VALIDITY)),
                         subject,
                         subjectKeys.getPublic())
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(subjectKeys == authorityKeys))
-                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate()));
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(subjectKeys == authorityKeys));
+        if (!serverNames.isEmpty()) {
+            builder.addExtension(
+                    Extension.subjectAlternativeName, false, new GeneralNames(serverNames.toArray(GeneralName[]::new)));
+        }
+        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate()));
     }
 
     private static void writePem(Path file, Object value) throws IOException {

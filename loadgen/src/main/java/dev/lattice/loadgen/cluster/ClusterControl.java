@@ -3,6 +3,7 @@ package dev.lattice.loadgen.cluster;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** The processes of a cluster on this machine. */
 public interface ClusterControl {
@@ -24,4 +25,9 @@ public interface ClusterControl {
     void pauseNode(String nodeId);
 
     void resumeNode(String nodeId);
+
+    /** Returns nothing unless the cluster has sites. */
+    default Optional<SiteControl> findSites() {
+        return Optional.empty();
+    }
 }

@@ -8,6 +8,7 @@ import dev.lattice.loadgen.http.GatewayApi.Placement;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.report.FaultEvent;
 import dev.lattice.loadgen.report.FaultEvent.Kind;
+import dev.lattice.loadgen.site.LinkFault;
 import dev.lattice.loadgen.workload.FaultSpec;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Injects a workload's faults into a local cluster, one at a time, and checks that each had its intended effect. */
 public final class FaultInjector {
@@ -97,8 +99,9 @@ public final class FaultInjector {
     }
 
     private void injectFault(FaultSpec spec) throws IOException, InterruptedException {
-        List<Node> nodes = resolveTargets(spec);
+        List<Node> nodes = spec.affectsLinks() ? List.of() : resolveTargets(spec);
         switch (spec.action()) {
+            case CUT, DELAY -> interruptLinks(spec);
             case KILL -> interruptNodes(spec, nodes, cluster::killNode, cluster::startNode);
             case PAUSE -> interruptNodes(spec, nodes, cluster::pauseNode, cluster::resumeNode);
             case STARVE -> pausePeriodically(spec, nodes, 900, 930);
@@ -164,11 +167,7 @@ public final class FaultInjector {
         boolean isNamed = kind == Kind.OUTAGE || nodeIds.equals(spec.targets());
         String label = spec.getLabel() + (isNamed ? "" : " (" + String.join(", ", nodeIds) + ")");
         Placement placement = api.readPlacement(documentId, Duration.ofSeconds(10));
-        double startSecond = clock.getElapsedSeconds();
-        if (startSecond >= workload.computeStopSecond()) {
-            throw new IOException("typing had stopped before it could start; raise durationSeconds");
-        }
-        progress.accept("Fault: " + label);
+        double startSecond = announceFault(label);
         try {
             for (String nodeId : nodeIds) {
                 interrupt.apply(nodeId);
@@ -191,6 +190,50 @@ public final class FaultInjector {
         } finally {
             events.add(new FaultEvent(label, kind, startSecond, clock.getElapsedSeconds()));
         }
+    }
+
+    private void interruptLinks(FaultSpec spec) throws IOException, InterruptedException {
+        SiteControl sites = cluster.findSites().orElseThrow(() -> new IOException("the cluster has no sites"));
+        Placement placement = api.readPlacement(documentId, Duration.ofSeconds(10));
+        String ownerZone = findNode(placement.owner()).zone();
+        LinkTargets targets = LinkTargets.resolveTargets(
+                spec,
+                Stream.concat(cluster.listNodes().stream().map(Node::zone).distinct(), Stream.of(LinkFault.CLIENTS))
+                        .toList(),
+                Map.of(
+                        OWNER_ZONE,
+                        ownerZone,
+                        "replica-zone",
+                        findReplica(placement).zone()));
+        Kind kind = switch (targets.lostZones().size()) {
+            case 0 -> spec.action() == FaultSpec.Action.CUT ? Kind.FAILURE : Kind.SLOWNESS;
+            case 1 -> Kind.SITE;
+            default -> Kind.OUTAGE;
+        };
+        String label = spec.getLabel() + " (the owner is in " + ownerZone + ")";
+        double startSecond = announceFault(label);
+        try {
+            sites.setLinkFaults(targets.faults());
+            double restoreSecond = clock.getElapsedSeconds() + spec.downSeconds();
+            if (kind == Kind.SITE && targets.lostZones().contains(ownerZone)) {
+                checkOwnershipMoves(label, placement, restoreSecond);
+            }
+            clock.sleepUntilSecond(restoreSecond);
+        } finally {
+            events.add(new FaultEvent(label, kind, startSecond, clock.getElapsedSeconds()));
+            sites.setLinkFaults(List.of());
+        }
+        waitUntilReady(cluster.listNodes().stream().map(Node::id).toList());
+    }
+
+    /** Returns the second at which the fault starts. */
+    private double announceFault(String label) throws IOException {
+        double startSecond = clock.getElapsedSeconds();
+        if (startSecond >= workload.computeStopSecond()) {
+            throw new IOException("typing had stopped before it could start; raise durationSeconds");
+        }
+        progress.accept("Fault: " + label);
+        return startSecond;
     }
 
     /** Short, rare stalls delay under 1% of the deliveries by 200 ms, so the p99 would not show a missing eviction. */
@@ -252,16 +295,19 @@ public final class FaultInjector {
                             .filter(node -> node.zone().equals(zone))
                             .forEach(nodes::add);
                 }
-                case "replica" ->
-                    nodes.add(findNode(placement.replicas().stream()
-                            .filter(replica -> !replica.equals(placement.owner()))
-                            .findFirst()
-                            .orElseThrow(() -> new IOException("document=" + documentId + " has only one replica"))));
+                case "replica" -> nodes.add(findReplica(placement));
                 case "coordinator-leader" -> nodes.add(findCoordinatorLeader());
                 default -> nodes.add(findNode(target));
             }
         }
         return List.copyOf(nodes);
+    }
+
+    private Node findReplica(Placement placement) throws IOException {
+        return findNode(placement.replicas().stream()
+                .filter(replica -> !replica.equals(placement.owner()))
+                .findFirst()
+                .orElseThrow(() -> new IOException("document=" + documentId + " has only one replica")));
     }
 
     private Node findCoordinatorLeader() throws IOException, InterruptedException {

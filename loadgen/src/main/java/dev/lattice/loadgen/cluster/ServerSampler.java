@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -45,6 +44,9 @@ public final class ServerSampler {
         var buckets = new IncreaseTracker<DashboardSample.Bucket>();
         var dashboardSamples = new ArrayList<DashboardSample>();
         var samples = new ArrayList<ServerUsage.NodeSample>();
+        SiteSampler siteSampler = cluster.findSites()
+                .map(sites -> new SiteSampler(cluster, sites))
+                .orElse(null);
         int stepSeconds = Math.max(2, workload.durationSeconds() / MAX_METRICS_SAMPLES);
         for (int second = workload.warmupSeconds();
                 second < workload.computeStopSecond() + stepSeconds;
@@ -69,9 +71,16 @@ public final class ServerSampler {
                 }
             }
             dashboardSamples.add(new DashboardSample(sampleSecond, Map.copyOf(buckets.increases)));
+            if (siteSampler != null) {
+                siteSampler.addSample(clock.getElapsedSeconds(), counters.increases);
+            }
         }
         return new ServerUsage(
-                new TreeMap<>(cpuSecondsByRole.get()), new TreeMap<>(counters.increases), dashboardSamples, samples);
+                new TreeMap<>(cpuSecondsByRole.get()),
+                new TreeMap<>(counters.increases),
+                dashboardSamples,
+                samples,
+                siteSampler == null ? null : siteSampler.buildUsage());
     }
 
     private Map<String, Double> sampleCpuSeconds() throws InterruptedException {
@@ -80,13 +89,17 @@ public final class ServerSampler {
             clock.sleepUntilSecond(second);
             boolean isFirst = second == workload.warmupSeconds();
             for (Node node : cluster.listNodes()) {
-                ProcessHandle.of(node.pid())
-                        .flatMap(process -> process.info().totalCpuDuration())
-                        .ifPresent(cpuTime -> cpuSeconds.addSample(
-                                node.role(), Long.toString(node.pid()), cpuTime.toNanos() / 1e9, isFirst));
+                sampleCpuTime(node, cpuSeconds, isFirst);
             }
         }
         return cpuSeconds.increases;
+    }
+
+    static void sampleCpuTime(Node node, IncreaseTracker<String> cpuSecondsByRole, boolean isFirst) {
+        ProcessHandle.of(node.pid())
+                .flatMap(process -> process.info().totalCpuDuration())
+                .ifPresent(cpuTime -> cpuSecondsByRole.addSample(
+                        node.role(), Long.toString(node.pid()), cpuTime.toNanos() / 1e9, isFirst));
     }
 
     /** Returns nothing if the process has just ended, or the system has no {@code /proc}. */
@@ -109,18 +122,6 @@ public final class ServerSampler {
                     fileDescriptors.count()));
         } catch (IOException | UncheckedIOException unavailable) {
             return Optional.empty();
-        }
-    }
-
-    /** Sums the increases of cumulative values. A source that appears after the first sample started at zero. */
-    private static final class IncreaseTracker<K> {
-        private final Map<String, Double> previousValues = new HashMap<>();
-        private final Map<K, Double> increases = new HashMap<>();
-
-        void addSample(K key, String source, double value, boolean isFirst) {
-            double increase = isFirst ? 0 : value - previousValues.getOrDefault(source, 0.0);
-            previousValues.put(source, value);
-            increases.merge(key, increase, Double::sum);
         }
     }
 }

@@ -27,6 +27,7 @@ abstract class ClientProcess {
         process = new NodeProcess(
                 source,
                 arguments,
+                loop.target.caFile(),
                 report -> loop.execute(() -> dispatchReport(report)),
                 exitCode -> loop.execute(() -> handleExit(exitCode)));
     }

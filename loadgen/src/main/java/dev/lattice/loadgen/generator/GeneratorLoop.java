@@ -45,8 +45,8 @@ final class GeneratorLoop implements AutoCloseable {
     final Violations violations;
     final RunPlan plan;
     final SplittableRandom random;
+    final Target target;
 
-    private final Target target;
     private final NettyEventLoop loop;
     private final ClientTransport transport;
     private final Map<List<Integer>, ClientEnvironment> environments = new HashMap<>();

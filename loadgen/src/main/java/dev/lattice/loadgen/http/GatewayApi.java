@@ -15,12 +15,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Stream;
 
 /** Blocking calls to the HTTP API as an administrator. Thread-safe. Failures throw UncheckedIOException. */
 public final class GatewayApi implements DocumentReader {
@@ -132,7 +134,7 @@ public final class GatewayApi implements DocumentReader {
                     return response;
                 } catch (IOException exception) {
                     gatewayIndex.set(drawGatewayIndex());
-                    if (System.nanoTime() > deadlineNanos || exception instanceof SSLHandshakeException) {
+                    if (System.nanoTime() > deadlineNanos || isCertificateFailure(exception)) {
                         throw new UncheckedIOException(method + " " + url + " failed: " + exception, exception);
                     }
                 }
@@ -143,6 +145,12 @@ public final class GatewayApi implements DocumentReader {
             Thread.currentThread().interrupt();
             throw new UncheckedIOException(new InterruptedIOException(method + " " + path + " was interrupted"));
         }
+    }
+
+    /** A handshake also fails if the gateway closes the connection, which is worth a retry. */
+    private static boolean isCertificateFailure(IOException failure) {
+        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(CertificateException.class::isInstance);
     }
 
     private static IOException describeFailure(HttpResponse<byte[]> response) {

@@ -48,17 +48,25 @@ public record Target(
     }
 
     public TrustManagerFactory createTrustManagers() {
+        return createTrustManagers(caFile);
+    }
+
+    private static TrustManagerFactory createTrustManagers(@Nullable Path caFile) {
         try {
-            return loadTrustManagers();
+            return loadTrustManagers(caFile);
         } catch (IOException | GeneralSecurityException exception) {
             throw new IllegalArgumentException("Cannot use caFile=" + caFile + ": " + exception, exception);
         }
     }
 
     public HttpClient createHttpClient() throws IOException {
+        return createHttpClient(caFile);
+    }
+
+    public static HttpClient createHttpClient(@Nullable Path caFile) throws IOException {
         try {
             SSLContext sslContext = SSLContext.getInstance("TLS");
-            sslContext.init(null, createTrustManagers().getTrustManagers(), null);
+            sslContext.init(null, createTrustManagers(caFile).getTrustManagers(), null);
             return HttpClient.newBuilder()
                     .version(HttpClient.Version.HTTP_1_1)
                     .connectTimeout(Duration.ofSeconds(5))
@@ -76,7 +84,8 @@ public record Target(
                 .build();
     }
 
-    private TrustManagerFactory loadTrustManagers() throws IOException, GeneralSecurityException {
+    private static TrustManagerFactory loadTrustManagers(@Nullable Path caFile)
+            throws IOException, GeneralSecurityException {
         KeyStore trustStore = null;
         if (caFile != null) {
             trustStore = KeyStore.getInstance(KeyStore.getDefaultType());

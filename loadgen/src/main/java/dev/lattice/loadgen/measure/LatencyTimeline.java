@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
@@ -67,6 +68,16 @@ public final class LatencyTimeline {
                 convertToMillis(sum.getValueAtPercentile(99)),
                 convertToMillis(sum.getValueAtPercentile(99.9)),
                 convertToMillis(sum.getMaxValue()));
+    }
+
+    /** Returns infinity if nothing was recorded. */
+    public double findMinMillis() {
+        return convertToMillis(histograms.stream()
+                .filter(Objects::nonNull)
+                .filter(histogram -> histogram.getTotalCount() > 0)
+                .mapToLong(Histogram::getMinValue)
+                .min()
+                .orElse(MISSING_VALUE));
     }
 
     /** Returns a copy that encodes smaller: values are rounded up to one of 2^{@code bits} steps per doubling. */

@@ -16,6 +16,8 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
         FAILURE,
         /** The failure of a zone, which has targets for its pauses and for its return. */
         ZONE,
+        /** A zone whose links are cut, which also has a target for the latency without it. It ends when they return. */
+        SITE,
         /** A node stalls periodically, and the cluster must recover within 15 s of the start. */
         STALL,
         /** A node is slow, and the cluster must recover within 5 s of the start. */
@@ -31,7 +33,7 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
     /** Returns the time from which the bounds of steady state apply again. */
     double computeRecoverySecond() {
         return switch (kind) {
-            case FAILURE, ZONE -> startSecond + RECOVERY_SECONDS;
+            case FAILURE, ZONE, SITE -> startSecond + RECOVERY_SECONDS;
             case STALL -> startSecond + STALL_DETECTION_SECONDS;
             case SLOWNESS -> startSecond + DEGRADATION_SECONDS;
             case OUTAGE, OVERLOAD -> endSecond + RECOVERY_SECONDS;

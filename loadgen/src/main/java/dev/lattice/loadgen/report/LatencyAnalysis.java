@@ -26,6 +26,7 @@ final class LatencyAnalysis {
     private static final int INTERVAL_SECONDS = 10;
     private static final double ZONE_TYPIST_PAUSE_MILLIS = 4000;
     private static final double ZONE_READER_PAUSE_MILLIS = 8000;
+    private static final double MAX_TWO_SITE_RISE_PERCENT = 20;
     private static final double MAX_DASHBOARD_ERROR_PERCENT = 20;
 
     /** Where the dashboard divides quiet documents from busy ones. */
@@ -137,7 +138,7 @@ final class LatencyAnalysis {
         return faults.stream().map(this::summarizeFault).toList();
     }
 
-    /** Returns the figures of each stall and lost zone, in the worst class. */
+    /** Returns the figures of each stall, lost zone and lost site. */
     List<TargetResult> listFaultTargets() {
         var targets = new ArrayList<TargetResult>();
         for (FaultEvent fault : faults) {
@@ -150,7 +151,15 @@ final class LatencyAnalysis {
                         MAX_P99_MILLIS,
                         "ms"));
             } else if (fault.kind() == FaultEvent.Kind.ZONE) {
-                targets.addAll(listZoneTargets(fault));
+                targets.addAll(listPauseTargets("Lost zone", fault));
+                targets.add(new TargetResult(
+                        "Lost zone, p99 of the worst of the 20 seconds after its return",
+                        findWorstSecond((int) fault.endSecond(), (int) fault.endSecond() + ZONE_RETURN_SECONDS + 1),
+                        MAX_P99_MILLIS,
+                        "ms"));
+            } else if (fault.kind() == FaultEvent.Kind.SITE) {
+                targets.addAll(listPauseTargets("Lost site", fault));
+                targets.addAll(listSiteTargets(fault));
             }
         }
         return targets;
@@ -206,29 +215,74 @@ final class LatencyAnalysis {
     }
 
     /** A typist waits for its acknowledgement. Every other client of the document is a reader of that keystroke. */
-    private List<TargetResult> listZoneTargets(FaultEvent fault) {
-        double returnP99Millis = IntStream.rangeClosed(
-                        (int) fault.endSecond(), (int) fault.endSecond() + ZONE_RETURN_SECONDS)
-                .mapToDouble(
-                        selected -> findHighest(name -> name, second -> second == selected, LatencySummary::p99Millis))
-                .max()
-                .orElseThrow();
+    private List<TargetResult> listPauseTargets(String title, FaultEvent fault) {
         return List.of(
                 new TargetResult(
-                        "Lost zone, longest pause of a typist",
+                        title + ", longest pause of a typist",
                         findHighest(Measurements::buildSaveName, fault::affectsSecond, LatencySummary::maxMillis),
                         ZONE_TYPIST_PAUSE_MILLIS,
                         "ms"),
                 new TargetResult(
-                        "Lost zone, longest pause of a reader",
+                        title + ", longest pause of a reader",
                         findHighest(name -> name, fault::affectsSecond, LatencySummary::maxMillis),
                         ZONE_READER_PAUSE_MILLIS,
-                        "ms"),
-                new TargetResult(
-                        "Lost zone, p99 of the worst of the 20 seconds after its return",
-                        returnP99Millis,
-                        MAX_P99_MILLIS,
                         "ms"));
+    }
+
+    /** Three sites are the measured seconds before the first fault. The return lasts until the next fault. */
+    private List<TargetResult> listSiteTargets(FaultEvent fault) {
+        var targets = new ArrayList<TargetResult>();
+        for (LatencyClass latencyClass : listBoundedClasses()) {
+            LatencyTimeline timeline = measurements.getTimeline(latencyClass.name());
+            LatencySummary threeSites = timeline.summarize(
+                    second -> isSteady(second) && second < faults.get(0).startSecond());
+            LatencySummary twoSites = timeline.summarize(
+                    second -> second >= fault.computeRecoverySecond() && second + 1 <= fault.endSecond());
+            if (threeSites.count() > 0 && twoSites.count() > 0) {
+                targets.add(new TargetResult(
+                        "Lost site, rise of the p99 of %s (%s ms on two sites, %s on three)"
+                                .formatted(
+                                        latencyClass.name(),
+                                        ReportFormatter.formatMillis(twoSites.p99Millis()),
+                                        ReportFormatter.formatMillis(threeSites.p99Millis())),
+                        100 * (twoSites.p99Millis() / threeSites.p99Millis() - 1),
+                        MAX_TWO_SITE_RISE_PERCENT,
+                        "%"));
+            }
+        }
+        int returnSecond = (int) fault.endSecond();
+        int untilSecond = IntStream.range(returnSecond, workload.computeStopSecond())
+                .filter(second -> faults.stream()
+                        .anyMatch(other -> other.startSecond() > fault.startSecond() && other.affectsSecond(second)))
+                .findFirst()
+                .orElse(workload.computeStopSecond());
+        if (untilSecond > returnSecond) {
+            targets.add(new TargetResult(
+                    "Lost site, p99 of the worst of the %d seconds after its return"
+                            .formatted(untilSecond - returnSecond),
+                    findWorstSecond(returnSecond, untilSecond),
+                    MAX_P99_MILLIS,
+                    "ms"));
+        }
+        return targets;
+    }
+
+    /** Returns the highest p99 of any class in any one second. */
+    private double findWorstSecond(int startSecond, int untilSecond) {
+        return IntStream.range(startSecond, untilSecond)
+                .mapToDouble(
+                        selected -> findHighest(name -> name, second -> second == selected, LatencySummary::p99Millis))
+                .max()
+                .orElseThrow();
+    }
+
+    double findMinLatencyMillis() {
+        return latencyClasses.stream()
+                .flatMap(
+                        latencyClass -> Stream.of(latencyClass.name(), Measurements.buildSaveName(latencyClass.name())))
+                .mapToDouble(name -> measurements.getTimeline(name).findMinMillis())
+                .min()
+                .orElseThrow();
     }
 
     private double findHighest(

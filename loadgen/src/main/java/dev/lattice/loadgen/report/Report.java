@@ -1,8 +1,10 @@
 package dev.lattice.loadgen.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.LatencySummary;
+import dev.lattice.loadgen.workload.NetworkSpec;
 import dev.lattice.loadgen.workload.RunPlan;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +38,8 @@ public record Report(
         Map<Counter, Long> counts,
         double generatorCores,
         double busiestGeneratorThreadShare,
-        @Nullable Server server) {
+        @Nullable Server server,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sites sites) {
     public enum Verdict {
         PASSED,
         /** A check failed. */
@@ -70,6 +73,9 @@ public record Report(
             double workPerEntry,
             double heapKibPerClient,
             double p99Millis) {}
+
+    /** @param minLatencyMillis the shortest time from any keystroke to another screen or to its acknowledgement */
+    public record Sites(NetworkSpec network, double minLatencyMillis, List<SiteUsage.Phase> phases) {}
 
     public record Server(double cores, double cpuMicrosPerDelivery, double cpuMicrosPerKeystroke, ServerUsage usage) {}
 }

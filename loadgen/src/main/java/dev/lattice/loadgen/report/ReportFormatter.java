@@ -4,6 +4,7 @@ import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.LatencySummary;
+import dev.lattice.loadgen.site.SiteRelay;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
@@ -36,6 +37,7 @@ public final class ReportFormatter {
         report.clientCosts().forEach(formatter::appendCosts);
         formatter.appendTargets();
         formatter.appendResources();
+        formatter.appendSites();
         formatter.appendChecks();
         return formatter.text.toString();
     }
@@ -209,6 +211,43 @@ public final class ReportFormatter {
         server.usage().samples().stream()
                 .collect(Collectors.groupingBy(ServerUsage.NodeSample::nodeId, TreeMap::new, Collectors.toList()))
                 .forEach(this::appendNodeTrend);
+    }
+
+    private void appendSites() {
+        Report.Sites sites = report.sites();
+        if (sites == null) {
+            return;
+        }
+        appendLine(
+                "%nSites: %d ms apart, clients at %d ms, %s TLS; fastest keystroke %s ms",
+                sites.network().siteRoundTripMillis(),
+                sites.network().clientRoundTripMillis(),
+                sites.network().tls() ? "with" : "without",
+                formatMillis(sites.minLatencyMillis()));
+        for (SiteUsage.Phase phase : sites.phases()) {
+            appendLine("  %6.1f s to %6.1f s  %s", phase.startSecond(), phase.endSecond(), phase.name());
+            appendLine(
+                    "    Cores: %s",
+                    phase.coresByRole().entrySet().stream()
+                            .map(role -> String.format(Locale.ROOT, "%s %.2f", role.getKey(), role.getValue()))
+                            .collect(Collectors.joining(", ")));
+            appendTraffic("Between sites", phase.siteTraffic());
+            appendTraffic("With clients", phase.clientTraffic());
+            appendLine(
+                    "    %.1f coordinator writes/s, %,d evictions, %,d owner changes",
+                    phase.coordinatorWritesPerSecond(), phase.evictionCount(), phase.ownerChangeCount());
+        }
+    }
+
+    private void appendTraffic(String title, SiteUsage.Traffic traffic) {
+        appendLine(
+                "    %s: %.2f Mbit/s, %.2f packets per keystroke; relay lag %.2f ms, %.2f%% over %d ms",
+                title,
+                traffic.megabitsPerSecond(),
+                traffic.packetsPerKeystroke(),
+                traffic.meanLagMillis(),
+                100 * traffic.lateShare(),
+                SiteRelay.MAX_LAG_MILLIS);
     }
 
     private void appendNodeTrend(String nodeId, List<ServerUsage.NodeSample> samples) {

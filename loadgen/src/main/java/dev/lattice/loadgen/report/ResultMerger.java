@@ -5,6 +5,7 @@ import dev.lattice.loadgen.check.DocumentDigest;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.site.SiteRelay;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResultMerger {
     private static final long MAX_CONVERGENCE_MILLIS = 2000;
     private static final double MAX_THREAD_SHARE = 0.9;
+    private static final double MAX_LATE_SHARE = 0.01;
 
     private final Measurements measurements = new Measurements();
     private final Violations violations = new Violations();
@@ -123,6 +125,15 @@ public final class ResultMerger {
             checkZeroCounters(serverUsage);
         }
         List<String> invalidReasons = listInvalidReasons(analysis);
+        Report.Sites sites = serverUsage == null || serverUsage.sites() == null
+                ? null
+                : summarizeSites(serverUsage.sites(), analysis);
+        var operations = new ArrayList<>(analysis.summarizeOperations());
+        if (sites != null) {
+            invalidReasons.addAll(listLateRelays(sites));
+            // The relay's kernel completes the handshake that this row times.
+            operations.removeIf(operation -> operation.name().equals(Measurements.BARE_ROUND_TRIP));
+        }
         return new Report(
                 decideVerdict(invalidReasons.isEmpty(), ignoresTiming && isComplete),
                 plan,
@@ -131,7 +142,7 @@ public final class ResultMerger {
                 violations,
                 analysis.summarizeClasses(),
                 analysis.summarizeClassesWithWarmup(),
-                analysis.summarizeOperations(),
+                operations,
                 analysis.listLeftOut(),
                 analysis.summarizeFaults(),
                 costs.getCosts(),
@@ -140,7 +151,8 @@ public final class ResultMerger {
                 measurements.getCounts(),
                 generatorCpuSeconds / workload.durationSeconds(),
                 busiestThreadShare,
-                serverUsage == null ? null : summarizeServer(serverUsage));
+                serverUsage == null ? null : summarizeServer(serverUsage),
+                sites);
     }
 
     private Report.Verdict decideVerdict(boolean isValid, boolean ignoresTiming) {
@@ -209,6 +221,24 @@ public final class ResultMerger {
             reasons.add("Class " + name + " has no timed delivery; some of its documents need two clients");
         }
         return reasons;
+    }
+
+    private Report.Sites summarizeSites(SiteUsage usage, LatencyAnalysis analysis) {
+        double keystrokesPerSecond = (double) measurements.getCount(Counter.KEYSTROKES)
+                / plan.workload().durationSeconds();
+        return new Report.Sites(
+                usage.network(), analysis.findMinLatencyMillis(), usage.listPhases(faults, keystrokesPerSecond));
+    }
+
+    private static List<String> listLateRelays(Report.Sites sites) {
+        return sites.phases().stream()
+                .filter(phase -> Math.max(
+                                phase.siteTraffic().lateShare(),
+                                phase.clientTraffic().lateShare())
+                        > MAX_LATE_SHARE)
+                .map(phase -> "The relays sent over 1%% of the packets more than %d ms late in phase='%s'"
+                        .formatted(SiteRelay.MAX_LAG_MILLIS, phase.name()))
+                .toList();
     }
 
     private Report.Server summarizeServer(ServerUsage usage) {

@@ -3,6 +3,7 @@ package dev.lattice.loadgen.report;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the nodes of a local cluster consumed in the measured period.
@@ -13,7 +14,8 @@ public record ServerUsage(
         Map<String, Double> cpuSecondsByRole,
         Map<String, Double> counterIncreases,
         @JsonIgnore List<DashboardSample> dashboardSamples,
-        List<NodeSample> samples) {
+        List<NodeSample> samples,
+        @JsonIgnore @Nullable SiteUsage sites) {
     /**
      * @param second since typing started
      * @param heapBytes the used heap outside eden. After a node's periodic collection it is close to the live heap.

@@ -8,11 +8,14 @@ import java.util.Locale;
  * A fault to inject into a local cluster.
  *
  * @param targets node IDs, or {@code owner}, {@code replica}, {@code owner-zone}, {@code coordinator-leader} or
- *     {@code all}; the owner and the replica are those of the first group's first document
+ *     {@code all}; the owner and the replica are those of the first group's first document. For a fault of
+ *     links: a zone, {@code owner-zone}, {@code replica-zone} or {@code clients} for all its links, or {@code A>B} for
+ *     one direction between two of those
  * @param atSecond the start, in the measured period; a fault waits for the previous one to end
  * @param downSeconds the time until the nodes are restarted or resumed
  * @param repeatSeconds the period with which the fault repeats; 0 for once
  * @param stallMillis how long a stalling node is paused in each {@code periodMillis}
+ * @param delayMillis what a delayed link adds in each affected direction
  */
 public record FaultSpec(
         Action action,
@@ -21,7 +24,8 @@ public record FaultSpec(
         double downSeconds,
         int repeatSeconds,
         int stallMillis,
-        int periodMillis) {
+        int periodMillis,
+        int delayMillis) {
     public enum Action {
         /** SIGKILL, then a restart. */
         KILL,
@@ -38,19 +42,31 @@ public record FaultSpec(
         /** Copies the data during one restart, and restores that copy during a second one. */
         OLD_DISK,
         /** SIGTERM and a restart of one target after the other. No latency is left out. */
-        ROLLING_RESTART
+        ROLLING_RESTART,
+        /** Links between sites deliver nothing, and report no error. The nodes keep running. */
+        CUT,
+        /** Links between sites take {@code delayMillis} longer. */
+        DELAY
     }
 
     public FaultSpec {
         Ranges.require("targets.length", targets.size(), 1, 100);
-        Ranges.require("downSeconds", downSeconds, 0, 600);
+        Ranges.require("downSeconds", downSeconds, 0, 3600);
+        Ranges.require("delayMillis", delayMillis, 1, 60_000);
         Ranges.require("repeatSeconds", repeatSeconds, 0, 14_400);
         Ranges.require("stallMillis", stallMillis, 1, periodMillis - 1);
+    }
+
+    public boolean affectsLinks() {
+        return action == Action.CUT || action == Action.DELAY;
     }
 
     @JsonIgnore
     public String getLabel() {
         String label = action.name().toLowerCase(Locale.ROOT).replace('_', '-') + " " + String.join("+", targets);
+        if (action == Action.DELAY) {
+            return label + " by " + delayMillis + " ms";
+        }
         return action == Action.STALL ? label + " for " + stallMillis + " ms of every " + periodMillis : label;
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param gateways the gateway count of a cluster that the benchmark starts itself
  * @param sequencers the sequencer count of such a cluster
  * @param cells the cell count of such a cluster; with 0, its gateways advertise no URL and route no clients
+ * @param network the sites and the TLS of such a cluster
  * @param browser whether the editor joins the first document, in Chromium
  * @param presence whether every client announces its cursor, as the editor does
  * @param zeroCounters server counters, by Prometheus name, that must not increase in the measured period
@@ -28,6 +29,7 @@ public record Workload(
         int gateways,
         int sequencers,
         int cells,
+        NetworkSpec network,
         List<DocumentGroup> groups,
         StoredDocuments stored,
         IdleLoad idle,

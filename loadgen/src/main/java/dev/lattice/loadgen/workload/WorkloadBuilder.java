@@ -37,6 +37,8 @@ public final class WorkloadBuilder {
             "stalling-owner",
             "stalling-gateway",
             "lost-zone",
+            "three-sites",
+            "lost-site",
             "large-pastes",
             "large-opens",
             "reconnect-storm",
@@ -53,7 +55,8 @@ public final class WorkloadBuilder {
     /** @param nameOrPath a built-in name, or the path of a JSON file */
     public WorkloadBuilder(String nameOrPath) {
         root = addDefaults(
-                BUILT_IN_NAMES.contains(nameOrPath) ? readResource(nameOrPath) : readFile(Path.of(nameOrPath)),
+                addBaseFields(
+                        BUILT_IN_NAMES.contains(nameOrPath) ? readResource(nameOrPath) : readFile(Path.of(nameOrPath))),
                 "workload");
         addNestedDefaults();
     }
@@ -196,6 +199,7 @@ public final class WorkloadBuilder {
 
     private void addNestedDefaults() {
         addDefaults(root.get("stored"), "stored");
+        addDefaults(root.get("network"), "network");
         addDefaults(root.get("idle"), "idle");
         addDefaults(root.get("sdk"), "sdk");
         root.get("groups").forEach(group -> addDefaults(group, "group"));
@@ -212,6 +216,19 @@ public final class WorkloadBuilder {
             }
         }
         return object;
+    }
+
+    /** Adds the top-level fields that {@code workload} omits from the built-in workload that it extends. */
+    private static JsonNode addBaseFields(JsonNode workload) {
+        if (!(workload instanceof ObjectNode fields) || !fields.has("extends")) {
+            return workload;
+        }
+        String baseName = fields.remove("extends").asText();
+        if (!BUILT_IN_NAMES.contains(baseName)) {
+            throw new IllegalArgumentException("Invalid workload: extends='%s' must be one of: %s"
+                    .formatted(baseName, String.join(", ", BUILT_IN_NAMES)));
+        }
+        return ((ObjectNode) addBaseFields(readResource(baseName))).setAll(fields);
     }
 
     private static JsonNode readFile(Path path) {

@@ -137,6 +137,22 @@ class ResultMergerTest {
     }
 
     @Test
+    void judgesLostSiteByItsLatencyOnTwoSitesAndEverySecondOfItsReturn() {
+        var site = new FaultEvent("site", FaultEvent.Kind.SITE, 10, 25);
+        recordLatencies(deliveries, 19, 150, 1000);
+        recordLatencies(deliveries, 22, 11, 1000);
+        recordLatencies(deliveries, 34, 190, 20);
+        assertThat(buildReport(site).targets()).hasSize(4).allMatch(TargetResult::isMet);
+
+        recordLatencies(deliveries, 22, 13, 1000);
+        recordLatencies(deliveries, 34, 210, 20);
+        assertThat(buildReport(site).targets())
+                .filteredOn(target -> !target.isMet())
+                .extracting(TargetResult::limit)
+                .containsExactly(20.0, 200.0);
+    }
+
+    @Test
     void failsGrowingCostAndChecksWorkEvenIfTimingIsIgnored() {
         Workload workload = new WorkloadBuilder("closing-call-short")
                 .setField("sdk.checksCost", "true")

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 public final class PortRange implements AutoCloseable {
     public static final int PORT_COUNT = 200;
 
+    private static final String HOST = "127.0.0.1";
     private static final int MIN_PORT = 20_000;
     private static final int RANGE_COUNT = 60;
 
@@ -35,7 +36,7 @@ public final class PortRange implements AutoCloseable {
             int lockPort = basePort + PORT_COUNT - 1;
             PortRange range;
             try {
-                range = new PortRange(bindPort(lockPort));
+                range = new PortRange(bindPort(HOST, lockPort));
             } catch (IOException exception) {
                 continue;
             }
@@ -49,7 +50,11 @@ public final class PortRange implements AutoCloseable {
     }
 
     public static boolean isPortFree(int port) {
-        try (var unused = bindPort(port)) {
+        return isPortFree(HOST, port);
+    }
+
+    public static boolean isPortFree(String host, int port) {
+        try (var unused = bindPort(host, port)) {
             return true;
         } catch (IOException exception) {
             return false;
@@ -69,7 +74,7 @@ public final class PortRange implements AutoCloseable {
         }
     }
 
-    private static ServerSocket bindPort(int port) throws IOException {
-        return new ServerSocket(port, 1, InetAddress.getByName("127.0.0.1"));
+    private static ServerSocket bindPort(String host, int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getByName(host));
     }
 }

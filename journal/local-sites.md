@@ -1,0 +1,55 @@
+# Three sites on one machine
+
+**Problem.** The cost of distance and of a lost site was known only from [real machines](where-the-time-goes.md) and from a harness outside the project. A change to the commit path needs a
+benchmark that any checkout can run, with a quarter of the peak in view: 100,000 connections, under 20,000 open files per process.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `netem` | Not in this kernel, and needs root |
+| Network namespaces, joined by a relay of packets on TUN devices | The outside harness: 15.6 and 80.6 ms for 15 and 80, and real TCP behavior in a cut. It needs root and C, and every command must enter a namespace |
+| A delay inside the product's links, or in the generator's clients | Not built. It puts a hook on the hot path, bills the servers for it, and misses ZooKeeper, the SDK, TLS handshakes and other releases |
+| A TCP relay with a port for each pair of site and node | Not built. A sequencer advertises one address to everybody, so the relay would not know the source's site |
+| **A TCP relay, and a hosts file for each site** | Chosen. No root, no change in any node, the same 200 ports |
+
+Nodes know each other as `localhost:PORT`, and `-Djdk.net.hosts.file` resolves that name to `127.0.10.SITE`. A node listens on its own site's address, and the relays on the same port of the other two.
+So the address that a connection reaches tells its source, and traffic within a site meets no relay. Release c90fd4fc runs unchanged this way (`--server-release`).
+
+Clients reach each site on `127.0.12.SITE`. The first version had all gateways on one host, which hid the clients' rule of failing over to another host first.
+A relay needs two files per connection, so there is one process per 7,000, and they share the ports with `SO_REUSEPORT`.
+
+What the relay gets wrong follows from ending TCP: it acknowledges bytes and accepts connections in a cut, so `TCP_USER_TIMEOUT` and connect timeouts never fire, and it cannot lose a packet.
+It adds the handshake's round trip itself. Packets are estimated from its reads. No metric counts ZooKeeper's writes, so the benchmark reads the last transaction ID from the coordinators' logs.
+
+## Accuracy
+
+Echoes of 8 bytes for 6 s, after 4 s of warm-up, on three cores that other work also used:
+
+| Round trip | Connections | Echoes/s | Minimum | p50 | p99 | Maximum (ms) |
+|---|---|---|---|---|---|---|
+| No relay | 10 | 1,000 | 0.02 | 0.08 | 1.1 | 4.7 |
+| 15 ms, beside a build | 10 | 1,000 | 15.10 | 15.48 | 22.8 | 46.6 |
+| 80 ms | 10 | 1,000 | 80.13 | 80.54 | 84.5 | 93.7 |
+| 80 ms | 7,000 | 5,000 | 80.12 | 80.48 | 84.6 | 95.0 |
+
+So the relay adds 0.5 ms to a round trip. Its tail depends on free cores, which is why each report gives its lag: a mean of 0.3 ms per packet in the quietest runs, and 13 ms in the busiest.
+That lag leaves out the wait before a relay reads. A relay took about 100 us of CPU per packet at these rates, its start included. Under a quarter of the peak the relays will need several cores.
+
+## Baseline
+
+The machine was busy: each run had three shared cores under a load average of 60 to 230, and was made once. The last three reported themselves invalid. The quarter of the peak has not been run.
+
+Sites are 15 ms apart, and clients at 80 ms with TLS. The runs with 814 connections are `lost-site --scale 0.002` with 20 typists in the room: 200 keystrokes/s.
+
+| Servers | Connections | Outage | Room's p99 on three sites | On two | Worst second of the return | Typist's pause (ms) | Coordinator writes/s, before and in the outage |
+|---|---|---|---|---|---|---|---|
+| This commit, before declared edits | 32 | 30 s | 126 | 209 | 301 | 2,458 | 2.6, 48 |
+| The same | 814 | 12 min | 134 | 440 | 9,667 | 9,503 | 4.0, 38 |
+| This commit | 814 | 35 s | 184 | 255 | 1,080 | 3,707 | 4.2, 77 |
+| c90fd4fc | 814 | 35 s | 161 | 279 | 978 | 3,359 | 3.9, 72 |
+
+- The first row agrees with the packet relay on c90fd4fc, which had a healthy p99 of 126 ms, 2.5 writes/s, and 157 to 200 ms without a site.
+- Nothing was lost, duplicated or reordered, and no healthy phase had an eviction or an owner change. The fastest keystroke took 96.0 ms, against the 95 that the round trips allow.
+- The 12 minutes shared their cores with the test suites. At the return a keystroke waited 10.8 s, which breaks promise 4, while the generator itself lagged by up to 14 s. That needs a run on free cores.
+- In that outage the isolated coordinator's open files rose from 61 to over 190. The cause is unknown, and may be that the relay accepts connections in a cut.

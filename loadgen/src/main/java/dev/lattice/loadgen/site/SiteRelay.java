@@ -1,0 +1,152 @@
+package dev.lattice.loadgen.site;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.UnixChannelOption;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Forwards TCP connections with the delays and faults of a wide-area network. It needs Linux. Several processes may
+ * listen on the same routes, and the kernel then divides the connections among them. See journal/local-sites.md.
+ */
+public final class SiteRelay implements AutoCloseable {
+    /** The source of administrative connections, which no fault names and no metric counts. */
+    public static final String TOOLS = "tools";
+
+    /** A packet that leaves more than this after its due time counts as late. */
+    public static final int MAX_LAG_MILLIS = 5;
+
+    public static final String BYTES_METRIC = "lattice_relay_bytes_total";
+    public static final String PACKETS_METRIC = "lattice_relay_packets_total";
+    public static final String LATE_PACKETS_METRIC = "lattice_relay_late_packets_total";
+    public static final String LAG_METRIC = "lattice_relay_lag_seconds_total";
+
+    /** The values of those metrics' label {@code link}. */
+    public static final String SITE_LINK = "sites";
+
+    public static final String CLIENT_LINK = "clients";
+
+    /** All routes between two endpoints must have the same {@code roundTripMillis}. */
+    public record Route(
+            String source,
+            String destination,
+            int roundTripMillis,
+            InetSocketAddress listenAddress,
+            InetSocketAddress targetAddress) {}
+
+    /** Links between sites have their own thread, so that a broadcast to clients does not delay a commit. */
+    private final EventLoopGroup siteLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+
+    private final EventLoopGroup clientLoops = new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
+    private final Map<List<String>, LinkDirection> directions = new ConcurrentHashMap<>();
+
+    /** Returns once {@code route.listenAddress()} accepts connections. */
+    public void addRoute(Route route) {
+        LinkDirection forward = getDirection(route.source(), route.destination(), route.roundTripMillis());
+        LinkDirection backward = getDirection(route.destination(), route.source(), route.roundTripMillis());
+        new ServerBootstrap()
+                .group(List.of(LinkFault.CLIENTS, TOOLS).contains(route.source()) ? clientLoops : siteLoops)
+                .channel(EpollServerSocketChannel.class)
+                .option(UnixChannelOption.SO_REUSEPORT, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        new Connection(channel, route.targetAddress(), forward, backward)
+                                .scheduleHandshake(forward.getDelayNanos() + backward.getDelayNanos());
+                    }
+                })
+                .bind(route.listenAddress())
+                .syncUninterruptibly();
+    }
+
+    /** Replaces all faults. */
+    public void setFaults(List<LinkFault> faults) {
+        directions.values().forEach(direction -> direction.selectFault(faults));
+    }
+
+    public String formatMetrics() {
+        return directions.values().stream().map(LinkDirection::formatMetrics).collect(Collectors.joining());
+    }
+
+    @Override
+    public void close() {
+        for (EventLoopGroup loops : List.of(siteLoops, clientLoops)) {
+            loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    private LinkDirection getDirection(String source, String destination, int roundTripMillis) {
+        return directions.computeIfAbsent(
+                List.of(source, destination),
+                unused -> new LinkDirection(source, destination, TimeUnit.MILLISECONDS.toNanos(roundTripMillis) / 2));
+    }
+
+    /** The kernel accepts at once, so the relay adds the handshake's round trip before it connects to the target. */
+    private static final class Connection {
+        private final Channel accepted;
+        private final InetSocketAddress targetAddress;
+        private final LinkDirection forward;
+        private final LinkDirection backward;
+        private final DelayPipe forwardPipe;
+
+        Connection(Channel accepted, InetSocketAddress targetAddress, LinkDirection forward, LinkDirection backward) {
+            this.accepted = accepted;
+            this.targetAddress = targetAddress;
+            this.forward = forward;
+            this.backward = backward;
+            forwardPipe = new DelayPipe(forward, accepted);
+            accepted.pipeline().addLast(forwardPipe);
+        }
+
+        void scheduleHandshake(long delayNanos) {
+            accepted.eventLoop().schedule(this::finishHandshake, delayNanos, TimeUnit.NANOSECONDS);
+        }
+
+        private void finishHandshake() {
+            boolean isCut = forward.isCut() || backward.isCut();
+            if (!accepted.isOpen() && (isCut || !forwardPipe.hasBytes())) {
+                forwardPipe.discardChunks();
+            } else if (isCut) {
+                scheduleHandshake(DelayPipe.RETRY_NANOS);
+            } else {
+                connectToTarget();
+            }
+        }
+
+        private void connectToTarget() {
+            ChannelFuture connection = new Bootstrap()
+                    .group(accepted.eventLoop())
+                    .channel(EpollSocketChannel.class)
+                    .handler(new ChannelInitializer<>() {
+                        @Override
+                        protected void initChannel(Channel channel) {
+                            var backwardPipe = new DelayPipe(backward, channel);
+                            channel.pipeline().addLast(backwardPipe);
+                            backwardPipe.startDelivery(accepted);
+                        }
+                    })
+                    .connect(targetAddress);
+            connection.addListener(result -> {
+                if (result.isSuccess()) {
+                    forwardPipe.startDelivery(connection.channel());
+                } else {
+                    accepted.close();
+                    forwardPipe.discardChunks();
+                }
+            });
+        }
+    }
+}
