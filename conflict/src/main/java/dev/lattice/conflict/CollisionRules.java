@@ -144,8 +144,11 @@ final class CollisionRules {
                     && !unit.getEdit().isTyping
                     && !number.hasReturned()
                     && number.numberContext.overlaps(unit.neighbors)) {
-                disputes.addDispute(
-                        number.inserted.concat(number.wordParts).concat(unit.inserted), LOST_CHANGE, false, parties);
+                IdList amount = number.inserted.concat(number.wordParts);
+                // If the amount is deleted, the other change has retyped it, and is not its unit.
+                if (!window.selectPresent(amount).isEmpty()) {
+                    disputes.addDispute(amount.concat(unit.inserted), LOST_CHANGE, false, parties);
+                }
             }
         }
         boolean isOverridden = !(hunk.inserted.isEmpty() && rival.inserted.isEmpty())
