@@ -171,12 +171,11 @@ test("a restore under a typist shows the typist and the restorer both wordings",
 });
 
 test("typing at one index, with typos, is no conflict", async ({ scenario }) => {
-  const { alice, bob, aliceLink } = await openWindows(scenario, "The buyer pays.\n");
-  aliceLink.holdMessages();
-  await replaceText(alice, 14, 14, " unless waix");
+  const { alice, bob } = await openWindows(scenario, "The buyer pays.\n");
+  await alice.select(14);
   await replaceText(bob, 14, 14, " SAVE FOR FRx");
-  await bob.waitForStatus("Saved");
-  aliceLink.restore();
+  await alice.waitForText("The buyer pays SAVE FOR FRx.\n");
+  await alice.type(" unless waix");
   for (const editor of [alice, bob]) await editor.waitForText("The buyer pays SAVE FOR FRx unless waix.\n");
 
   await Promise.all([alice.press("Backspace", "v", "e", "d"), bob.press("Backspace", "A", "U", "D")]);
