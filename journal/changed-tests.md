@@ -220,7 +220,7 @@ A model that wrote none of them read the changed tests. A verdict is from readin
 | `VerificationTest`, `ShardRecoveryPlannerTest`, `ZooKeeperMetadataStoreTest`, `ReportedRecordsTest`, `ForeignClusterTest`, `MemberMonitorTest`, `DecoderFuzzTest` | Other epochs and signatures | As strict |
 | `TestCluster`, `RevocationTest` | Repeats a 429 that has `Retry-After` | Weaker, as the API prescribes. A needless 429 no longer fails these tests; the test of the quota sends once |
 | The SDK's `safety-oracle.ts` (new) | Exemptions that followed its reports | Each matches a rule of `docs/conflicts.md`, but two are wider: any fragment with whitespace between two online typists, and every other fault of a letter that was ever duplicated |
-| `scripts/test.sh`, `.ci/run`, `test-release.sh`, `test-upgrade.sh` | Suites on their own cores | Every earlier command remains. Every Java test class ends in `Test`, and matches one suite's pattern. `model` and `upgrade` are new |
+| `scripts/test.sh`, `.ci/run`, `test-release.sh`, `test-upgrade.sh` | Suites on their own cores | Every earlier command remains. After a whole run, every Java test class had a report. `model` and `upgrade` are new |
 | `ColdStartPolicyTest`, `BenchCommandTest`, `SamePositionCommandTest`, the fault suites | Fixed seeds | Repeatable, but only `--stress` tries new seeds, and it does not vary these three tests |
 
 ### Deleted tests of the conflict heuristics
@@ -248,6 +248,8 @@ About 200 of their rows ran against the new code, in both log orders and on five
 | The SDK's deleted conflict and undo tests, `conflicts.test.ts`, `line-formats.test.ts`, `undo.test.ts` | Compared by test name and by their author's list, not row by row. The successors use the real owner, but require only an overlapping mark. `100100` after an undo is a worse result, which the changelog names |
 | The editor's `editor-window.ts`, `clock.ts`, `scenario.ts` | **Weaker**: every browser test stops the editing clock, so only the browser benchmark runs the real one |
 | `concurrent-drafting`, `conflicts`, `concurrent-lines`, `composition`, `format-gaps`, `highlights` | Scripted orders instead of delays, and the number of conflicts is now checked. Three patterns are looser. The composition's remote edit moved by one index, because the old one is a conflict now |
+| `concurrent-drafting` and `conflicts`, two typists at one index | **Changed twice, and hid a regression.** A round trip of 2.4 s became held messages. After those got a false mark in Firefox, the keys no longer cross at all. The SDK's `slow-links.test.ts` restores the case: it passes at 0.9 s, and is an expected failure at 1.4 and 2.4 s |
+| The load generator's `FaultInjector`, `LatencyAnalysis`, `FaultSpec` and `GatewayApi`; `lifecycle`, `downloads.ts`, `RetriedWriteTest` | New faults, targets and buttons; the earlier limits are unchanged. A TLS handshake that fails for another cause than its certificate is now repeated |
 | `unsaved-edits`, `token-renewal`, `long-reconnection`, `http-streams`, `history`, `proxies.ts`, `browser.ts` | The same assertions, with a page's timeout disabled or with other users. A stopped proxy resets connections instead of refusing them |
 | `copying`, `paste-meaning`, `paste-sources`, `long-document`, `remote-edits-and-view`, `convergence` | As strict or stricter |
 | `RedlineCreditsPropertyTest`, `RedlineAuthorsTest`, `VersionComparisonTest`, `ConflictClusterTest` | Changed with a documented result. The first now accepts a replaced word's formatter; the last shows only a version that the user may read |
