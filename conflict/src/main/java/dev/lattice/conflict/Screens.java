@@ -4,6 +4,7 @@ import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,11 @@ final class Screens {
     /** The work for one screen, beyond which its edit is marked instead. */
     private static final long MAX_WORK_UNITS = 2_000_000;
 
-    private record PendingEdit(Edit edit, Delta delta, boolean isContinuation) {}
+    private record PendingEdit(Edit edit, Delta delta, boolean isContinuation) {
+        PendingEdit withDelta(Delta newDelta) {
+            return new PendingEdit(edit, newDelta, isContinuation);
+        }
+    }
 
     /** A client after its last edit: {@code screen} is version {@code screenSeq}, followed by {@code pendingEdits}. */
     private record ClientState(
@@ -86,49 +91,33 @@ final class Screens {
     }
 
     private @Nullable List<PendingEdit> transformForward(ClientState state, long screenSeq) {
-        long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
-        List<PendingEdit> edits = new ArrayList<>(state.pendingEdits);
-        int firstIndex = 0;
+        var pipeline = new Pipeline(state.pendingEdits);
         for (long seq = state.screenSeq + 1; seq <= screenSeq; seq++) {
-            Edit entry = window.getEdit(seq);
-            if (entry == edits.get(firstIndex).edit) {
-                firstIndex++;
-            } else if (!transformEdits(edits.subList(firstIndex, edits.size()), entry.delta, maxUnitCount)) {
+            if (seq == pipeline.getFirstSeq()) {
+                pipeline.removeFirst();
+            } else if (!pipeline.tryShift(window.getStartIndex(seq), window.getEndIndex(seq), window.getLengthChange(seq))
+                    && !pipeline.transformEdits(window.getEdit(seq).delta)) {
                 return null;
             }
         }
-        return new ArrayList<>(edits.subList(firstIndex, edits.size()));
+        return pipeline.listEdits();
     }
 
     /** Derives the pending edits from their logged forms. That is exact unless a concurrent entry has deleted text at them. */
     private @Nullable List<PendingEdit> transformBackward(Edit lastEdit, long screenSeq) {
-        long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
-        List<PendingEdit> edits = new ArrayList<>();
+        var pipeline = new Pipeline(List.of());
+        Edit ownEdit = lastEdit;
         for (long seq = lastEdit.seq; seq > screenSeq; seq--) {
-            Edit entry = window.getEdit(seq);
-            if (entry.client == lastEdit.client) {
-                window.work.addUnits(1 + edits.size() / 256);
-                edits.add(0, new PendingEdit(entry, entry.delta, false));
-            } else if (!transformEdits(edits, invertPositions(entry.delta), maxUnitCount)) {
+            int lengthChange = window.getLengthChange(seq);
+            if (ownEdit != null && ownEdit.seq == seq) {
+                pipeline.addFirst(new PendingEdit(ownEdit, ownEdit.delta, false));
+                ownEdit = ownEdit.previousOwnEdit;
+            } else if (!pipeline.tryShift(window.getStartIndex(seq), window.getEndIndex(seq) + lengthChange, -lengthChange)
+                    && !pipeline.transformEdits(invertPositions(window.getEdit(seq).delta))) {
                 return null;
             }
         }
-        return edits;
-    }
-
-    private boolean transformEdits(List<PendingEdit> edits, Delta entry, long maxUnitCount) {
-        Delta remote = entry;
-        for (var iterator = edits.listIterator(); iterator.hasNext(); ) {
-            PendingEdit pending = iterator.next();
-            window.work.addUnits((pending.delta.getComponentCount() + remote.getComponentCount() + 2) / 3);
-            if (window.work.getUnitCount() > maxUnitCount) {
-                return false;
-            }
-            Delta transformed = remote.transformSubmitted(pending.delta, pending.isContinuation);
-            remote = iterator.hasNext() ? pending.delta.transformLogged(remote, pending.isContinuation) : remote;
-            iterator.set(new PendingEdit(pending.edit, transformed, pending.isContinuation));
-        }
-        return true;
+        return pipeline.listEdits();
     }
 
     private Delta invertPositions(Delta delta) {
@@ -144,5 +133,102 @@ final class Screens {
             }
         }
         return inverse.build();
+    }
+
+    /** Pending edits that are being transformed. An entry outside their range costs an addition, whatever their number. */
+    private final class Pipeline {
+        private final long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
+        private final ArrayDeque<PendingEdit> edits;
+
+        /** The edits change only this range of the version to which the first applies. */
+        private int startIndex;
+
+        private int endIndex;
+        private boolean hasRange;
+
+        /** The range includes this offset, and {@link #edits} do not yet. */
+        private int offset;
+
+        Pipeline(List<PendingEdit> edits) {
+            this.edits = new ArrayDeque<>(edits);
+        }
+
+        long getFirstSeq() {
+            return edits.element().edit.seq;
+        }
+
+        void removeFirst() {
+            edits.remove();
+            hasRange = false;
+        }
+
+        void addFirst(PendingEdit edit) {
+            applyOffset();
+            window.work.addUnits(1);
+            edits.addFirst(edit);
+            hasRange = false;
+        }
+
+        List<PendingEdit> listEdits() {
+            applyOffset();
+            return new ArrayList<>(edits);
+        }
+
+        /** Transforms the edits by an entry that changes only {@code [entryStart, entryEnd]}, or returns false if that is too near. */
+        boolean tryShift(int entryStart, int entryEnd, int lengthChange) {
+            if (!hasRange) {
+                computeRange();
+            }
+            if ((entryStart <= endIndex && entryEnd >= startIndex) || window.work.getUnitCount() > maxUnitCount) {
+                return false;
+            }
+            // As for a transformation, so that the limit does not depend on positions.
+            window.work.addUnits(2L * edits.size());
+            if (entryEnd < startIndex && startIndex <= endIndex) {
+                offset += lengthChange;
+                startIndex += lengthChange;
+                endIndex += lengthChange;
+            }
+            return true;
+        }
+
+        private void computeRange() {
+            startIndex = Integer.MAX_VALUE;
+            endIndex = -1;
+            int lengthChange = 0;
+            for (PendingEdit pending : edits) {
+                if (!pending.delta.isEmpty()) {
+                    startIndex = Math.min(startIndex, pending.delta.getStartIndex() + offset);
+                    endIndex = Math.max(endIndex, pending.delta.getBaseLength() + offset - lengthChange);
+                    lengthChange += pending.delta.getLengthChange();
+                }
+            }
+            hasRange = true;
+        }
+
+        private void applyOffset() {
+            for (int count = offset == 0 ? 0 : edits.size(); count > 0; count--) {
+                PendingEdit pending = edits.remove();
+                edits.add(pending.delta.isEmpty() ? pending : pending.withDelta(pending.delta.shiftBy(offset)));
+            }
+            offset = 0;
+        }
+
+        /** Returns false beyond the work limit. */
+        boolean transformEdits(Delta entry) {
+            applyOffset();
+            hasRange = false;
+            Delta remote = entry;
+            for (int count = edits.size(); count > 0; count--) {
+                PendingEdit pending = edits.remove();
+                window.work.addUnits((pending.delta.getComponentCount() + remote.getComponentCount() + 2) / 3);
+                if (window.work.getUnitCount() > maxUnitCount) {
+                    return false;
+                }
+                edits.add(pending.withDelta(remote.transformSubmitted(pending.delta, pending.isContinuation)));
+                remote = count > 1 ? pending.delta.transformLogged(remote, pending.isContinuation) : remote;
+            }
+            return true;
+        }
     }
 }

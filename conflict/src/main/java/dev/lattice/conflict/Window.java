@@ -3,6 +3,7 @@ package dev.lattice.conflict;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Declaration.Address;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ final class Window {
     private final Map<Client, Client> clients = new HashMap<>();
 
     private final Map<Client, Edit> lastEdits = new HashMap<>();
+
+    /** The start index, the end index and the length change of each entry, so that a pass over many causes no cache misses. */
+    private int[] extents = new int[3 * 16];
+
     private IdRope head;
     private long maxUnitCount;
 
@@ -72,6 +77,20 @@ final class Window {
 
     Edit getEdit(long seq) {
         return edits.get((int) (seq - baseSeq - 1));
+    }
+
+    /** Returns the first index that entry {@code seq} changes. */
+    int getStartIndex(long seq) {
+        return extents[3 * (int) (seq - baseSeq - 1)];
+    }
+
+    /** Returns the index after the last change of entry {@code seq}, in the version before it. */
+    int getEndIndex(long seq) {
+        return extents[3 * (int) (seq - baseSeq - 1) + 1];
+    }
+
+    int getLengthChange(long seq) {
+        return extents[3 * (int) (seq - baseSeq - 1) + 2];
     }
 
     @Nullable
@@ -115,6 +134,11 @@ final class Window {
         Edit previous = findEdit(getHeadSeq());
         long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
         var edit = new Edit(logged, client, foreignSeq);
+        int offset = 3 * edits.size();
+        extents = offset < extents.length ? extents : Arrays.copyOf(extents, 2 * offset);
+        extents[offset] = edit.delta.getStartIndex();
+        extents[offset + 1] = edit.delta.getBaseLength();
+        extents[offset + 2] = edit.delta.getLengthChange();
         edits.add(edit);
         firstCharacters.append(edit.insertedText.isEmpty() ? ' ' : edit.insertedText.charAt(0));
         maxUnitCount = work.getUnitCount() + MAX_ENTRY_WORK_UNITS;

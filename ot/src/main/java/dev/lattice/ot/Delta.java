@@ -348,7 +348,7 @@ public final class Delta {
     }
 
     /** Moves a delta whose start index is positive, and stays positive, by {@code offset}. */
-    Delta shiftBy(int offset) {
+    public Delta shiftBy(int offset) {
         return components == null
                 ? new Delta(position + offset, lengthChange, text, attributes, null)
                 : resizeRetain(0, offset);
