@@ -22,6 +22,8 @@ final class Window {
 
     private static final int VERSION_INTERVAL = 16;
 
+    private static final int CHUNK_LENGTH = 512;
+
     private static final long MAX_ENTRY_WORK_UNITS = 30_000_000;
 
     private record EditId(Client client, long clientSeq) {}
@@ -31,6 +33,10 @@ final class Window {
     final IdMap<Removal> removals;
     final WorkCounter work;
     private final Document baseContent;
+
+    /** The parts of {@link #baseContent} that were read, by their index. Each read of a document decodes a leaf. */
+    private final Map<Integer, String> baseChunks = new HashMap<>();
+
     private final IdRope baseVersion;
     private final List<Edit> edits = new ArrayList<>();
 
@@ -254,7 +260,7 @@ final class Window {
             int start = (int) (ids.getRunStart(run) - createId(originSeq, 0));
             int end = (int) (ids.getRunEnd(run) - createId(originSeq, 0));
             if (originSeq == baseSeq) {
-                text.append(baseContent.getText(start, end));
+                appendBaseText(start, end, text);
             } else if (end == 1) {
                 text.append(firstCharacters.charAt((int) (originSeq - baseSeq - 1)));
             } else {
@@ -273,6 +279,21 @@ final class Window {
             });
         }
         return text.toString();
+    }
+
+    private void appendBaseText(int start, int end, StringBuilder text) {
+        int chunkIndex = start / CHUNK_LENGTH;
+        int chunkStart = chunkIndex * CHUNK_LENGTH;
+        if (end > chunkStart + CHUNK_LENGTH) {
+            text.append(baseContent.getText(start, end));
+            return;
+        }
+        String chunk = baseChunks.get(chunkIndex);
+        if (chunk == null) {
+            chunk = baseContent.getText(chunkStart, Math.min(chunkStart + CHUNK_LENGTH, baseContent.getLength()));
+            baseChunks.put(chunkIndex, chunk);
+        }
+        text.append(chunk, start - chunkStart, end - chunkStart);
     }
 
     /** Returns those of {@code ids} that the client of {@code author} inserted, or that were inserted by version {@code seenSeq} . */
