@@ -87,11 +87,13 @@ public final class ConflictDetector {
         while (getSeq() < lastSeq) {
             List<LoggedEdit> batch = new ArrayList<>();
             log.visitEdits(getSeq(), Math.min(lastSeq, getSeq() + BATCH_SIZE), batch::add);
+            long oldestSeq = batch.stream().mapToLong(this::findOldestSeq).min().orElseThrow();
             if (checker.estimateHeapBytes() > 2 * replayedHeapBytes + MAX_WINDOW_GROWTH_BYTES) {
-                replayWindow(log, getSeq());
+                // The next batches reach about as far back, and one that reaches further would double the window.
+                long marginCount = replayMarginCount + (getSeq() - oldestSeq) / 4;
+                replayWindow(log, Math.max(1, Math.max(oldestSeq - marginCount, getSeq() - maxReplayCount)));
             }
-            extendWindow(
-                    log, batch.stream().mapToLong(this::findOldestSeq).min().orElseThrow());
+            extendWindow(log, oldestSeq);
             for (LoggedEdit edit : batch) {
                 resolveConcurrentSources(log, edit);
                 if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH
