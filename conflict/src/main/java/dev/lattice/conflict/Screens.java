@@ -95,7 +95,8 @@ final class Screens {
         for (long seq = state.screenSeq + 1; seq <= screenSeq; seq++) {
             if (seq == pipeline.getFirstSeq()) {
                 pipeline.removeFirst();
-            } else if (!pipeline.tryShift(window.getStartIndex(seq), window.getEndIndex(seq), window.getLengthChange(seq))
+            } else if (!pipeline.tryShift(
+                            window.getStartIndex(seq), window.getEndIndex(seq), window.getLengthChange(seq))
                     && !pipeline.transformEdits(window.getEdit(seq).delta)) {
                 return null;
             }
@@ -112,7 +113,8 @@ final class Screens {
             if (ownEdit != null && ownEdit.seq == seq) {
                 pipeline.addFirst(new PendingEdit(ownEdit, ownEdit.delta, false));
                 ownEdit = ownEdit.previousOwnEdit;
-            } else if (!pipeline.tryShift(window.getStartIndex(seq), window.getEndIndex(seq) + lengthChange, -lengthChange)
+            } else if (!pipeline.tryShift(
+                            window.getStartIndex(seq), window.getEndIndex(seq) + lengthChange, -lengthChange)
                     && !pipeline.transformEdits(invertPositions(window.getEdit(seq).delta))) {
                 return null;
             }
