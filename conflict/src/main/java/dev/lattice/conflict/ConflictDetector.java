@@ -90,7 +90,7 @@ public final class ConflictDetector {
             long oldestSeq = batch.stream().mapToLong(this::findOldestSeq).min().orElseThrow();
             if (checker.estimateHeapBytes() > 2 * replayedHeapBytes + MAX_WINDOW_GROWTH_BYTES) {
                 // The next batches reach about as far back, and one that reaches further would double the window.
-                long marginCount = replayMarginCount + (getSeq() - oldestSeq) / 4;
+                long marginCount = oldestSeq == getSeq() ? 0 : replayMarginCount + (getSeq() - oldestSeq) / 4;
                 replayWindow(log, Math.max(1, Math.max(oldestSeq - marginCount, getSeq() - maxReplayCount)));
             }
             extendWindow(log, oldestSeq);
