@@ -219,13 +219,14 @@ final class EditChecker {
     }
 
     /**
-     * Returns whether {@code hunk} is all of the head entry, and the characters around it are undisputed, seen by its author, and equal
+     * Returns whether {@code hunk} only inserts and is all of the head entry, and the characters around it are undisputed, seen by its author, and equal
      * on its screen and in the log. Its author has then written every fragment that it creates, and no rule applies.
      */
     private boolean isIsolated(Hunk hunk, Collisions found) {
         Edit edit = hunk.getEdit();
         Change change = hunk.screenChange;
         if (change == null
+                || change.baseLength() > 0
                 || !found.collisions().isEmpty()
                 || !found.unseenDeletions().isEmpty()
                 || hunk.hasLostNeighbor
@@ -238,21 +239,26 @@ final class EditChecker {
             return false;
         }
         Change logged = edit.changes.get(0);
-        int radius = Fragments.LONG_RADIUS;
+        boolean isShort = hunk.action.readableSeq() == 0 && hunk.wordParts.getLength() <= Fragments.SHORT_RADIUS / 2;
+        int radius = isShort ? Fragments.SHORT_RADIUS : Fragments.LONG_RADIUS;
         if (logged.isFormat()
-                || logged.baseLength() != change.baseLength()
+                || logged.baseLength() > 0
                 || Math.min(logged.index(), radius) != Math.min(change.index(), radius)) {
             return false;
         }
-        IdList context = edit.screenBefore.slice(change.index() - radius, change.getEndIndex() + radius);
+        var reader = new Fragments(window, 0);
+        IdList context = reader.sliceFragments(window.getHead(), logged.resultIndex())
+                .concat(reader.sliceFragments(window.getHead(), logged.getResultEndIndex()));
         boolean[] isDisputed = {false};
         disputes.runs.visitRuns(
-                disputes.isEmpty() ? IdList.EMPTY : context.concat(hunk.inserted),
+                disputes.isEmpty() ? IdList.EMPTY : context.concat(hunk.listTouched()),
                 (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
         return !isDisputed[0]
-                && context.equals(
-                        window.getVersion(edit.seq - 1).slice(logged.index() - radius, logged.getEndIndex() + radius))
-                && window.selectSeen(context, edit, hunk.action.seenSeq()).getLength() == context.getLength();
+                && window.selectSeen(context, edit, hunk.action.seenSeq()).getLength() == context.getLength()
+                && edit.screenBefore
+                        .slice(change.index() - radius, change.getEndIndex() + radius)
+                        .equals(window.getVersion(edit.seq - 1)
+                                .slice(logged.index() - radius, logged.getEndIndex() + radius));
     }
 
     private static boolean includesAll(List<Party> parties, List<Party> others) {

@@ -26,6 +26,9 @@ final class Fragments {
      */
     record Fragment(long hash, IdList ids, IdList marked, int fault, boolean isSeparator, boolean hasSpace) {}
 
+    /** The characters around the index {@code offset} of {@code text}, whose words are {@code [start, end)}. */
+    private record Context(IdList ids, String text, int offset, int start, int end) {}
+
     private final Window window;
     private final long readableSeq;
 
@@ -36,6 +39,17 @@ final class Fragments {
 
     /** Returns the fragments that a change at {@code index} can have made. With {@code isWide}, it adds some that are farther away. */
     List<Fragment> listFragments(IdRope rope, int index, boolean isWide) {
+        Context context = readContext(rope, index, isWide);
+        return listFragments(context.ids, context.text, context.offset, context.start, context.end);
+    }
+
+    /** Returns the characters of all fragments that a change at {@code index} can have made. */
+    IdList sliceFragments(IdRope rope, int index) {
+        Context context = readContext(rope, index, false);
+        return context.ids.slice(context.start, context.end);
+    }
+
+    private Context readContext(IdRope rope, int index, boolean isWide) {
         int reach = isWide ? 2 * CONTEXT_LENGTH : CONTEXT_LENGTH;
         for (int radius = SHORT_RADIUS; ; radius = LONG_RADIUS) {
             IdList ids = rope.slice(index - radius, index + radius);
@@ -46,7 +60,7 @@ final class Fragments {
             boolean hasStart = index <= radius || start >= CONTEXT_LENGTH;
             boolean hasEnd = index + radius >= rope.getLength() || end <= text.length() - CONTEXT_LENGTH;
             if ((hasStart && hasEnd) || radius == LONG_RADIUS) {
-                return listFragments(ids, text, offset, start, end);
+                return new Context(ids, text, offset, start, end);
             }
         }
     }
