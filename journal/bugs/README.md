@@ -308,6 +308,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
 | [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
 | [restore-marks-unrelated-number](restore-marks-unrelated-number.md) | a restore marked an unrelated number |
+| [restore-drops-stored-mark](restore-drops-stored-mark.md) | a restore of other text ended a stored mark |
 | [restore-misses-open-conflict](restore-misses-open-conflict.md) | a restore brought back a merge while its mark stayed on a remainder elsewhere |
 | [restore-misses-part-of-word](restore-misses-part-of-word.md) | a restore brought back a conflict within a word, unmarked |
 | [restore-misses-replaced-conflict](restore-misses-replaced-conflict.md) | a restore brought back a merge whose mark a later conflict had replaced |

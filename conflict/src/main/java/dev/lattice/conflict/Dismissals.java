@@ -93,7 +93,7 @@ final class Dismissals {
         RestoreClientId.parseClientId(action.edit().client.clientId())
                 .ifPresent(restore -> disputes.removeDisputes(
                         window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE),
-                        dispute -> dispute.firstSeq() > restore.seq() && dispute.seq() <= action.screenSeq()));
+                        dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq()));
     }
 
     /** Ends each series of adjacent disputed characters within {@code reach} of {@code changes} in which none has a fault. */

@@ -23,6 +23,11 @@ record Dispute(long firstSeq, long seq, long labelOffset, int faults, boolean is
     /** Nobody wrote the character's word. */
     static final int UNWRITTEN_WORD = 4;
 
+    /** Returns whether edits after version {@code versionSeq} caused it. A stored mark names no edit, and may be about older text. */
+    boolean isCausedAfter(long versionSeq) {
+        return firstSeq > versionSeq && (parties.isEmpty() || parties.stream().anyMatch(party -> party.editSeq() > 0));
+    }
+
     Dispute withoutFault(int fault) {
         return (faults & fault) == 0
                 ? this

@@ -45,6 +45,19 @@ class StoredMarkTest {
 
     @ParameterizedTest
     @EnumSource(names = {"REQUEST", "REQUEST_AT_LEVEL_4"})
+    void keepsAMarkThroughTheRestoreOfOtherText(Channel channel) {
+        var fixture = new ConflictFixture(channel, "Pay 250 now, and deliver later");
+        fixture.replaceText("alice", 1, "later", "soon");
+        fixture.storeMark(7, 4, 7);
+
+        fixture.restoreVersion("carol", 1, 2);
+
+        assertThat(fixture.listConflicts("carol"))
+                .containsExactly(new Conflict(7, 3, 4, 7, List.of("alice", "bob"), List.of()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REQUEST", "REQUEST_AT_LEVEL_4"})
     void ignoresARepeatedMarkThatHadJoinedADismissedOne(Channel channel) {
         var fixture = new ConflictFixture(channel, "Pay 250 now");
         fixture.storeMark(7, 4, 7);
