@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.lattice</groupId>
     <artifactId>lattice-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>lattice-conflict</artifactId>
 

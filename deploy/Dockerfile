@@ -1,4 +1,4 @@
-# Build from the repository root: docker build -f deploy/Dockerfile -t lattice:0.4.0 .
+# Build from the repository root: docker build -f deploy/Dockerfile -t lattice:0.5.0 .
 FROM node:22-bookworm AS build
 RUN apt-get update && apt-get install -y --no-install-recommends maven openjdk-17-jdk-headless
 WORKDIR /source

@@ -64,7 +64,7 @@ spec:
             matchLabels: {app: lattice-coordinator}
       containers:
         - name: coordinator
-          image: lattice:0.4.0
+          image: lattice:0.5.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args: [coordinator, --data-dir=/data, "--address=$(POD_NAME).lattice-coordinator:7200"]
           envFrom: [{configMapRef: {name: lattice}}]
@@ -135,7 +135,7 @@ spec:
             matchLabels: {app: lattice-sequencer}
       containers:
         - name: sequencer
-          image: lattice:0.4.0
+          image: lattice:0.5.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args: [sequencer, --data-dir=/data, "--id=$(POD_NAME)", "--advertise=$(POD_NAME).lattice-sequencer", "--zone=$(ZONE)"]
           envFrom: [{configMapRef: {name: lattice}}]
@@ -206,7 +206,7 @@ spec:
             matchLabels: {app: lattice-gateway}
       containers:
         - name: gateway
-          image: lattice:0.4.0
+          image: lattice:0.5.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args: [gateway, "--id=$(POD_NAME)", "--zone=$(ZONE)", "--advertise-url=$(LATTICE_GATEWAY_URLS)/?route=$(POD_NAME)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
           envFrom: [{configMapRef: {name: lattice}}]
