@@ -199,7 +199,7 @@ it.fails.for<[name: string, steps: Steps, passage: string]>([
   await scenario.expectMark(passage);
 });
 
-it.fails("the undo of a format that another user has set too is marked", async () => {
+it("the undo of a format that another user has set too is marked", async () => {
   const scenario = await Scenario.open(TEXT);
   await scenario.runSteps(["alice strike [not]", "bob strike [not]"], UNDO);
   await scenario.expectMark("not");

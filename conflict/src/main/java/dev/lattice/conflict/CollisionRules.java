@@ -11,9 +11,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what one hunk disputes: the changes that its collisions lose, the text that nobody wrote, and the passage around both. */
 final class CollisionRules {
@@ -47,6 +49,9 @@ final class CollisionRules {
             Hunk rival = collision.rival();
             List<Party> parties = List.of(allParties.get(0), rival.toParty());
             window.work.addUnits(10);
+            if (revertsFormat(hunk, rival)) {
+                disputes.addDispute(collision.shared(), LOST_CHANGE, false, parties);
+            }
             if (!hunk.formatted.isEmpty() || !rival.formatted.isEmpty()) {
                 boolean isFormat = !hunk.formatted.isEmpty();
                 disputeFormat(
@@ -63,6 +68,9 @@ final class CollisionRules {
                 losesOwnText |= disputeLostChanges(hunk, rival, collision.shared(), parties);
                 adjacentRivals.add(collision);
             }
+        }
+        if (!hunk.removed.isEmpty() && hunk.action.screenSeq() < hunk.getEdit().foreignSeq) {
+            disputes.restoreFaults(hunk.removed, hunk.action);
         }
         if (losesOwnText) {
             disputes.addDispute(hunk.inserted, LOST_CHANGE, false, allParties);
@@ -184,6 +192,17 @@ final class CollisionRules {
         boolean lacksFormat = isInside || extendsWord || splitsLine || !removed.isEmpty();
         disputes.addDispute(
                 lacksFormat ? other.inserted : shared.intersect(other.inserted), LOST_CHANGE, false, parties);
+    }
+
+    /** Returns whether {@code hunk} overrides a format on its screen that its author has not seen, as the undo of an equal format does. */
+    private static boolean revertsFormat(Hunk hunk, Hunk rival) {
+        if (hunk.format.isEmpty() || rival.format.isEmpty() || rival.getEdit().seq > hunk.action.screenSeq()) {
+            return false;
+        }
+        Map<String, @Nullable Object> rivalValues = rival.format.toMap();
+        return hunk.format.toMap().entrySet().stream()
+                .anyMatch(entry -> rivalValues.containsKey(entry.getKey())
+                        && !Objects.equals(entry.getValue(), rivalValues.get(entry.getKey())));
     }
 
     /** Returns whether {@code hunk} follows a key of its client whose dispute its author has not seen. */

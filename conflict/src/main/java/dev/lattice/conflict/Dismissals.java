@@ -73,6 +73,23 @@ final class Dismissals {
                 returned, (startId, endId, dispute) -> parties.addAll(dispute == null ? List.of() : dispute.parties()));
         if (!parties.isEmpty() && !choice.dismissed.isEmpty()) {
             disputes.addDispute(choice.dismissed, Dispute.LOST_CHANGE, false, Party.mergeParties(List.of(), parties));
+        } else {
+            reopenPassage(returned, choice.seq);
+        }
+    }
+
+    /** Gives a fault to the {@code returned} text that version {@code seq} marked, if its passage had one only beside it. */
+    private void reopenPassage(IdList returned, long seq) {
+        var marked = new IdList.Builder();
+        int[] faults = {Dispute.NO_FAULT};
+        disputes.runs.visitRuns(returned, (startId, endId, dispute) -> {
+            if (dispute != null && dispute.firstSeq() <= seq) {
+                faults[0] |= dispute.faults();
+                marked.addRun(startId, dispute.isSeparator() ? startId : endId);
+            }
+        });
+        if (faults[0] == Dispute.NO_FAULT) {
+            disputes.addDispute(marked.build(), Dispute.LOST_CHANGE, false, List.of());
         }
     }
 
@@ -90,10 +107,12 @@ final class Dismissals {
                 }
             });
         }
-        RestoreClientId.parseClientId(action.edit().client.clientId())
-                .ifPresent(restore -> disputes.removeDisputes(
-                        window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE),
-                        dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq()));
+        RestoreClientId.parseClientId(action.edit().client.clientId()).ifPresent(restore -> {
+            disputes.removeDisputes(
+                    window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE),
+                    dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq());
+            declared.hunks().forEach(hunk -> reopenPassage(hunk.inserted, restore.seq()));
+        });
     }
 
     /** Ends each series of adjacent disputed characters within {@code reach} of {@code changes} in which none has a fault. */

@@ -16,6 +16,9 @@ final class Disputes {
     /** For a character that was copied, the ID of its last copy minus its own. */
     private final IdMap<Long> copyOffsets;
 
+    /** For a character, the faults that an entry last ended, with the {@code seq} of that entry. */
+    private final IdMap<Dispute> endedFaults;
+
     private long labeledSeq;
     private long nextLabel;
     private long revision;
@@ -25,6 +28,7 @@ final class Disputes {
         this.revision = revision;
         runs = new IdMap<>(window.work);
         copyOffsets = new IdMap<>(window.work);
+        endedFaults = new IdMap<>(window.work);
     }
 
     long getRevision() {
@@ -109,8 +113,33 @@ final class Disputes {
     void removeFault(IdList ids, int fault, Predicate<Dispute> isRemoved) {
         runs.updateRuns(isEmpty() ? IdList.EMPTY : ids, (startId, endId, dispute) -> {
             Dispute result = dispute != null && isRemoved.test(dispute) ? dispute.withoutFault(fault) : dispute;
-            revision += result == dispute ? 0 : 1;
+            if (dispute != null && result != dispute) {
+                revision++;
+                recordEndedFault(IdList.fromRun(startId, (int) (endId - startId)), dispute, fault);
+            }
             return result;
+        });
+    }
+
+    private void recordEndedFault(IdList ids, Dispute dispute, int fault) {
+        long seq = window.getHeadSeq();
+        if ((fault & Dispute.LOST_CHANGE) == 0) {
+            endedFaults.updateRuns(ids, (startId, endId, old) -> {
+                int faults = (dispute.faults() & fault) | (old != null && old.seq() == seq ? old.faults() : 0);
+                return new Dispute(dispute.firstSeq(), seq, 0, faults, dispute.isSeparator(), dispute.parties());
+            });
+        }
+    }
+
+    /** Deleted text returns as its screen had it, so it regains the faults that an entry ended which that screen lacked. */
+    void restoreFaults(IdList removed, Action action) {
+        endedFaults.visitRuns(endedFaults.getRunCount() == 0 ? IdList.EMPTY : removed, (startId, endId, ended) -> {
+            if (ended != null
+                    && ended.seq() > action.screenSeq()
+                    && window.getEdit(ended.seq()).client != action.edit().client) {
+                IdList ids = IdList.fromRun(startId, (int) (endId - startId));
+                addDispute(ids, ended.faults(), ended.isSeparator(), ended.parties());
+            }
         });
     }
 

@@ -42,6 +42,7 @@ final class EditChecker {
     private final Touches touches;
     private final CollisionRules rules;
     private final Dismissals dismissals;
+    private final ChosenText chosenText;
     private long textLength;
 
     EditChecker(Window window, long revision) {
@@ -53,6 +54,7 @@ final class EditChecker {
         touches = new Touches(window);
         rules = new CollisionRules(window, disputes);
         dismissals = new Dismissals(window, disputes);
+        chosenText = new ChosenText(window, disputes);
     }
 
     long estimateHeapBytes() {
@@ -174,6 +176,9 @@ final class EditChecker {
             }
             if (mode == Mode.CHECK && (!action.isKnown() || (isChecked && isOverBudget))) {
                 rules.disputeHunk(hunk);
+            }
+            if (!isOverBudget) {
+                chosenText.addHunk(hunk, isChecked);
             }
             touches.addHunk(hunk, touched);
         }

@@ -163,7 +163,7 @@ final class WrittenText {
 
     /** Adds what {@code author} writes without the keys of other users that have only just appeared. */
     private void addTyped(Hunk author) {
-        if (isTypingOrReturning(author) && !author.hasLostNeighbor && hasUnseenKeys(author)) {
+        if (author.getEdit().isTyping && !author.hasLostNeighbor && hasUnseenKeys(author)) {
             addWritten(author, listCreatedOnScreen(author, ids -> removeUnseenKeys(ids, author.action)));
         }
     }
@@ -171,8 +171,8 @@ final class WrittenText {
     /** Returns whether only the keys of other online users keep the hunk's logged fragments from being its own. */
     private boolean sharesIndexWithTypist() {
         if (sharesIndexWithTypist == null) {
-            sharesIndexWithTypist = isTypingOrReturning(hunk)
-                    && !(hunk.getEdit().isTyping && hunk.getEdit().insertedText.contains("\n"))
+            sharesIndexWithTypist = hunk.getEdit().isTyping
+                    && !hunk.getEdit().insertedText.contains("\n")
                     && (!hunk.inserted.isEmpty() || followsOwnKey())
                     && listCreatedInLog(ids -> removeUnseenKeys(ids, hunk.action)).stream()
                             .allMatch(fragment -> fragment.fault() == Dispute.UNWRITTEN_WORD
@@ -184,20 +184,6 @@ final class WrittenText {
     private boolean followsOwnKey() {
         Edit origin = window.findEdit(Window.getOriginSeq(hunk.screenEnds.getFirstId()));
         return origin != null && origin.isTyping && origin.client == hunk.getEdit().client;
-    }
-
-    /** Text that returns counts if it is what another user was typing in. */
-    private boolean isTypingOrReturning(Hunk author) {
-        return author.getEdit().isTyping
-                || (author == hunk
-                        && hunk.removed.isEmpty()
-                        && hunk.hasReturned()
-                        && found.collisions().stream()
-                                .map(Collision::rival)
-                                .anyMatch(rival -> rival.getEdit().isTyping
-                                        && !rival.screenEnds
-                                                .intersect(hunk.inserted)
-                                                .isEmpty()));
     }
 
     private IdList removeUnseenKeys(IdList ids, Action action) {
@@ -239,7 +225,11 @@ final class WrittenText {
 
     private void addWritten(Hunk author, List<Fragment> fragments) {
         Action action = author.action;
+        IdList lineEnds = author == hunk ? listUnseenLineEnds() : IdList.EMPTY;
         for (Fragment fragment : fragments) {
+            if (fragment.fault() == Dispute.UNWRITTEN_TRIPLE && lineEnds.overlaps(fragment.marked())) {
+                continue;
+            }
             // A rival that only moved a fragment may have moved its fault too.
             boolean isMoved = author != hunk
                     && !hunk.getEdit().isRepair()
@@ -251,6 +241,32 @@ final class WrittenText {
                 writtenHashes.add(fragment.hash());
             }
         }
+    }
+
+    /** Returns the characters on the hunk's screen beside a newline with which a rival has split a line. Keys may meet such a newline. */
+    private IdList listUnseenLineEnds() {
+        IdRope screen = hunk.getEdit().screen;
+        IdList lineEnds = IdList.EMPTY;
+        if (screen == null || hunk.getEdit().isTyping) {
+            return lineEnds;
+        }
+        for (Collision collision : found.collisions()) {
+            Hunk rival = collision.rival();
+            if (rival.lineEnd.isEmpty()
+                    || rival.getEdit().seq > hunk.action.screenSeq()
+                    || !collision.shared().overlaps(rival.neighbors)) {
+                continue;
+            }
+            int end = hunk.screenIndex + hunk.inserted.getLength();
+            for (int index : new int[] {hunk.screenIndex - 2, hunk.screenIndex - 1, end, end + 1}) {
+                IdList character = screen.slice(index, index + 1);
+                if (rival.inserted.overlaps(character)
+                        && window.readText(character, 0).equals("\n")) {
+                    lineEnds = lineEnds.concat(screen.slice(index - 1, index + 2));
+                }
+            }
+        }
+        return lineEnds;
     }
 
     private List<Fragment> listCreatedOnScreen(Hunk author, @Nullable UnaryOperator<IdList> filter) {

@@ -1,0 +1,119 @@
+package dev.lattice.conflict;
+
+import static dev.lattice.conflict.Dispute.LOST_CHANGE;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/**
+ * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class disputes it if another
+ * client concurrently deletes such characters, and disputes those characters if they return while another client deletes the wording.
+ */
+final class ChosenText {
+    private final Window window;
+    private final Disputes disputes;
+
+    /** The last choice that has inserted text in place of a character, or directly before it. */
+    private final IdMap<Hunk> choices;
+
+    /** The last hunk that has deleted text before a character, after another entry had. */
+    private final IdMap<Hunk> repeatedDeletions;
+
+    ChosenText(Window window, Disputes disputes) {
+        this.window = window;
+        this.disputes = disputes;
+        choices = new IdMap<>(window.work);
+        repeatedDeletions = new IdMap<>(window.work);
+    }
+
+    /** Records {@code hunk}, and adds its disputes if it {@code isChecked}. */
+    void addHunk(Hunk hunk, boolean isChecked) {
+        Edit edit = hunk.getEdit();
+        if (hunk.hasReturned()) {
+            if (isChecked && choices.getRunCount() > 0) {
+                checkReturn(hunk);
+            }
+        } else if (edit.conflictId != Edit.NO_CHOICE && !hunk.inserted.isEmpty()) {
+            addChoice(hunk, isChecked);
+        }
+        if (!hunk.removed.isEmpty()
+                && edit.conflictId == Edit.NO_CHOICE
+                && !edit.isRepair()
+                && hunk.action.seenSeq() < edit.foreignSeq) {
+            addDeletion(hunk, isChecked);
+        }
+    }
+
+    private void addChoice(Hunk choice, boolean isChecked) {
+        IdList successors = choice.removed.concat(IdList.fromRun(choice.screenEnds.getLastId(), 1));
+        choices.updateRuns(successors, (startId, endId, old) -> choice);
+        repeatedDeletions.visitRuns(isChecked ? successors : IdList.EMPTY, (startId, endId, deletion) -> {
+            if (deletion != null && hasMissed(choice, deletion.getEdit())) {
+                addDispute(choice.inserted, choice, deletion);
+            }
+        });
+    }
+
+    private void addDeletion(Hunk deletion, boolean isChecked) {
+        Set<Long> visitedIds = new HashSet<>();
+        window.removals.visitRuns(deletion.removed, (startId, endId, removal) -> {
+            if (removal != null && removal.isAbsent() && removal.seq() < deletion.getEdit().seq) {
+                visitSuccessors(removal, visitedIds, id -> {
+                    repeatedDeletions.updateRuns(IdList.fromRun(id, 1), (start, end, old) -> deletion);
+                    Hunk choice = isChecked ? choices.get(id) : null;
+                    if (choice != null
+                            && choice.getEdit().seq > removal.seq()
+                            && hasMissed(deletion, choice.getEdit())) {
+                        addDispute(choice.inserted, choice, deletion);
+                    }
+                });
+            }
+        });
+    }
+
+    private void checkReturn(Hunk hunk) {
+        Set<Long> visitedIds = new HashSet<>();
+        Set<Hunk> laterChoices = new HashSet<>();
+        window.removals.visitRuns(hunk.inserted, (startId, endId, removal) -> {
+            if (removal != null) {
+                visitSuccessors(removal, visitedIds, id -> {
+                    Hunk choice = choices.get(id);
+                    if (choice != null && choice.getEdit().seq > removal.seq() && laterChoices.add(choice)) {
+                        checkDeletedWording(hunk, choice);
+                    }
+                });
+            }
+        });
+    }
+
+    private void checkDeletedWording(Hunk hunk, Hunk choice) {
+        window.removals.visitRuns(choice.inserted, (startId, endId, removal) -> {
+            Edit deletion = removal == null || !removal.isAbsent() ? null : window.getEdit(removal.seq());
+            if (deletion != null && !deletion.isRepair() && hasMissed(hunk, deletion)) {
+                List<Party> others = List.of(Party.fromUser(deletion.client.user()));
+                disputes.addDispute(
+                        hunk.inserted, LOST_CHANGE, false, Party.mergeParties(List.of(hunk.toParty()), others));
+            }
+        });
+    }
+
+    /** Visits the character that followed {@code first}, and then the successor of each such character that is deleted too. */
+    private void visitSuccessors(Removal first, Set<Long> visitedIds, LongConsumer visitor) {
+        for (Removal removal = first; removal != null && visitedIds.add(removal.successorId()); ) {
+            window.work.addUnits(1);
+            visitor.accept(removal.successorId());
+            Removal next = window.removals.get(removal.successorId());
+            removal = next != null && next.isAbsent() ? next : null;
+        }
+    }
+
+    private static boolean hasMissed(Hunk hunk, Edit other) {
+        return other.client != hunk.getEdit().client && other.seq > hunk.action.seenSeq();
+    }
+
+    private void addDispute(IdList ids, Hunk choice, Hunk deletion) {
+        disputes.addDispute(ids, LOST_CHANGE, false, List.of(choice.toParty(), deletion.toParty()));
+    }
+}

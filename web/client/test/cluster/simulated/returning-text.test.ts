@@ -1,0 +1,90 @@
+// Text that a choice, a paste, an undo or a restore inserts again, beside changes that its author has not seen.
+import { expect, it } from "vitest";
+import { Delta } from "../../../src/delta/delta.js";
+import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
+
+useSimulator();
+
+type Steps = (string | string[])[];
+
+const TEXT = "Terms\nIt is valid for 250 days.\nEnd\n";
+
+/** Alice makes her changes offline, and reconnects after those of bob are saved. */
+function listMergeSteps(aliceCommands: string[], bobCommand: string): Steps {
+  return [["alice disconnect", ...aliceCommands, bobCommand], "alice reconnect"];
+}
+
+const WORD_CONFLICT = listMergeSteps(["alice [|in]valid"], "bob [valid|binding]");
+const ADJACENT_CONFLICT = listMergeSteps(["alice [valid|void]"], "bob [for|in]");
+const OFFLINE_DELETION = ["carol disconnect", "carol [valid|]"];
+
+it.for<[name: string, steps: Steps, passage: string | null]>([
+  [
+    "a chosen word whose deletion arrives after the choice",
+    [["carol disconnect", "carol va[li|]d"], ...WORD_CONFLICT, "alice choose invalid", "carol reconnect"],
+    "invalid",
+  ],
+  [
+    "a chosen word whose deletion arrives before the choice",
+    [
+      OFFLINE_DELETION,
+      ...WORD_CONFLICT,
+      ["alice disconnect", "alice choose invalid"],
+      "carol reconnect",
+      "alice reconnect",
+    ],
+    "invalid",
+  ],
+  [
+    "no chosen word whose author has seen every deletion",
+    [OFFLINE_DELETION, ...WORD_CONFLICT, "carol reconnect", "alice choose invalid"],
+    null,
+  ],
+  [
+    "a pasted word that a choice has repeated and another user deletes",
+    [
+      ...listMergeSteps(["alice cut [valid]"], "bob [|in]valid"),
+      "alice choose invalid",
+      ...listMergeSteps(["alice paste End[]"], "bob [invalid|]"),
+    ],
+    "valid",
+  ],
+  [
+    "merged words that are moved while another user rewrites them",
+    [
+      ...ADJACENT_CONFLICT,
+      ...listMergeSteps(["alice cut [It is void in 250 days.\n]", "alice paste []Terms"], "bob void[|s] in"),
+    ],
+    "void",
+  ],
+  [
+    "a line that is pasted after a space which another user has typed in it",
+    [["alice Te[| ]rms", "bob cut [Terms]", "bob paste []\nIt"]],
+    " Terms",
+  ],
+  [
+    "a restored version whose only fault is at a space",
+    [...ADJACENT_CONFLICT, "carol restore 1", "carol restore 3"],
+    "void",
+  ],
+  ["an undo before another user's line break", ["alice [250|300]", "bob 300[|\n] days", "alice undo"], "250"],
+  ["an undo after another user's line break", ["alice [250|300]", "bob for [|\n]300", "alice undo"], "250"],
+  ["no undo before a line that another user has added", ["alice Terms[|!]", "bob ![|\nNew]", "alice undo"], null],
+])("marks %s", async ([, steps, passage]) => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(...steps);
+  await scenario.expectMark(passage);
+});
+
+it("marks the undo of a format that another user has removed too", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps("carol strike [valid]");
+  const { alice, bob } = scenario;
+  for (const document of [alice, bob]) {
+    const removal = new Delta().retain(TEXT.indexOf("valid")).retain(5, { strike: null });
+    void document.submit(removal, { undo: "step" });
+  }
+  expect((await scenario.readOutcome()).marks).toEqual([]);
+  await scenario.runSteps("alice undo");
+  await scenario.expectMark("valid");
+});
