@@ -88,3 +88,13 @@ it("marks the undo of a format that another user has removed too", async () => {
   await scenario.runSteps("alice undo");
   await scenario.expectMark("valid");
 });
+
+it("marks a word that two users restore, if one deletes it before the repair arrives", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(["alice [is valid for |]", "bob [is valid for |]"]);
+  scenario.alice.undo();
+  scenario.bob.undo();
+  await scenario.cluster.advanceTime(100);
+  await scenario.runSteps(["bob disconnect", "bob [valid |]"], "bob reconnect");
+  await scenario.expectMark("valid");
+});

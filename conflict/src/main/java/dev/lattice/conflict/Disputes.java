@@ -158,6 +158,20 @@ final class Disputes {
         });
     }
 
+    /** Lets {@code kept} stand in for the equal text {@code redundant}, whose author may change it before the repair arrives. */
+    void addStandIn(IdList redundant, IdList kept) {
+        int offset = 0;
+        for (int run = 0; run < kept.getRunCount(); run++) {
+            long[] keptId = {kept.getRunStart(run)};
+            int length = (int) (kept.getRunEnd(run) - keptId[0]);
+            copyOffsets.updateRuns(redundant.slice(offset, offset + length), (startId, endId, old) -> {
+                keptId[0] += endId - startId;
+                return keptId[0] - endId;
+            });
+            offset += length;
+        }
+    }
+
     private IdList listCopies(IdList ids) {
         if (copyOffsets.getRunCount() == 0) {
             return IdList.EMPTY;

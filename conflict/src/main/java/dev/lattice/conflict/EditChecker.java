@@ -216,6 +216,9 @@ final class EditChecker {
             repetitions.forEach(repetition -> disputes.addCopy(repetition, true));
         }
         disputes.addDispute(duplicate.redundant(), LOST_CHANGE, false, parties);
+        if (isOwnCopy) {
+            disputes.addStandIn(duplicate.redundant(), duplicate.kept());
+        }
         Hunk firstHunk = window.findInsertion(first.getFirstId());
         if (firstHunk != null) {
             equalHunks.add(firstHunk);
