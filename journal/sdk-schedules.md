@@ -37,16 +37,35 @@ The goal was 200,000 schedules with no unmarked fault. It was missed on both cou
 
 The last search had 1,745 failovers and 12,680 versions with a fault. Of its 6,114 final conflicts, 1,348 covered no fault that the oracle knows.
 
-None of the 17 is fixed. `npm run search --workspace client -- SEED` prints a trace.
+`npm run search --workspace client -- SEED` prints a trace.
+
+## The causes of those misses
+
+Fourteen of the 17 are fixed, all in the detector. `returning-text.test.ts` has a case for each cause, which failed before.
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 101176, 109856, and the earlier 4804 | A chosen wording has new IDs, so a concurrent deletion of the old ones missed it | `ChosenText` links a choice to the deleted characters at its position, by their successors |
+| 101968 | A move brought back a word whose fault another user had concurrently ended | Deleted text regains the faults that its screen still had |
+| 107264, 106140 | A restore, or the undo of a choice, returned a passage whose only fault was on a space outside it | That text gets a fault |
+| 102193, 103633, 103928, 105796, 106056, 110581 | All newlines are alike, so one with which another user had split the line counted as seen | Only keys write a triple with such a newline |
+| 101769, 104524, 110554 | Returning text counted as typing if a typist was in it | Removed. No test needed it |
+| 200529, of the next search | A repair deleted the copy that its author was still editing, so a deletion in it was lost | The kept copy stands in for the deleted one |
+
+Not chosen: giving a choice the IDs of its wording. The owner knows those only while it knows the disputes, so a replay would give other IDs, and the SDK has no addresses for a wording. Failed: for 101968, disputing the words beside a reverted deletion did not mark that seed.
+
+The ended faults and the links to kept copies are not in a checkpoint, so those two rules lapse if the window is reopened between the two edits.
+
+Of 6,000 Java schedules, the conflicts without a fault went from 921 of 4,131 to 945 of 4,153.
+
+Still open:
 
 | Seeds | Miss |
 |---|---|
-| 103613 | A key that is typed before another user's text, while that user undoes it, joins the next word |
-| 107264 | A restore of a marked version does not mark it again |
-| 100008 | A restore and a redo insert the same text, and only one copy is marked |
-| 103633, 103928 | An undo beside another user's line break gives a line a new first or last word. The oracle may be too strict here |
-| 101176, 109856 | A deleted character returns. Cause not established |
-| 101968 | A word that nobody wrote. Cause not established |
-| 101769, 102193, 104524, 105796, 106056, 106140, 109027, 110554, 110581 | Three adjacent characters that nobody wrote, with a space or a line break among them. Causes not established |
+| 103613 | The oracle is wrong. The word is the typist's key in the text that it had seen. The oracle removes unseen letters from that screen, but not unseen spaces, which have no identity |
+| 100008 | A restore and a redo insert the same text, and only one copy is marked. A freeze still fails |
+| 109027 | Two typists leave a double space |
+| 4957 | A restore of a dismissed version with a double space |
+| 202513 | The undo of a pasted line leaves the newline that another user added after it |
 
-Seeds 308, 4804 and 4957 of earlier searches are also open. In the first two, a restore or a choice inserts a character that another user concurrently deleted. The third restores a dismissed version with a double space.
+Of [the detector's nine](declared-edits.md#the-rule), 20011181 and 20076361 are fixed.
