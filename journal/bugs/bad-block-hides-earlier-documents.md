@@ -10,6 +10,9 @@ With a different block on each replica, all 52 documents were served, and 21 ans
 **Fix.** If a seek fails in a table file whose keys all follow the start key, `TableFileScan` repeats the scan. It merges the keys of the memtables and of each file, opens a file only at its first key, and takes the values from point reads. Backups, repairs and salvages all read through it.
 
 **Limit.** The key range of the bad block itself stays lost, and in a sparse file that can span documents that are still served. The block may have held a newer value or another key of any of them. Its Bloom filter answers only for a given key, and nothing lists a document's keys.
-Until a new store's fourth flush, RocksDB's point reads ignore the files' key ranges, so a false positive of that filter makes 1% of the other keys unreadable too. The test has four files, and its case with three is an expected failure.
 
-**Tests.** `StoreSalvageTest.keepsKeysBeforeTableFileWithBadFirstBlock`, and `scansCurrentAndSnapshotValuesBeforeTableFileWithBadFirstBlock`, which compares with a map.
+**Stores of under four files.** While a store has at most three table files, all in level 0, RocksDB's `FilePicker` ignores their key ranges. A false positive of the Bloom filter then read the bad block for 1% of the other keys, and a salvage took those for lost.
+A store without a file in another level now gets one when it opens: the empty key, compacted on its own. Repeating the point read by hand was not built, because `SstFileReader` does not show range deletions.
+As a side effect, a salvage now keeps the other files' values if a file of such a store is missing.
+
+**Tests.** `StoreSalvageTest.keepsKeysBeforeTableFileWithBadFirstBlock`, `readsKeysOutsideOnlyTableFileDespiteItsBadBlock`, and `scansCurrentAndSnapshotValuesBeforeTableFileWithBadFirstBlock`, which compares with a map.

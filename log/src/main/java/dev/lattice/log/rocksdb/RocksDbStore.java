@@ -92,11 +92,30 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             loadLibrary(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
             ManifestRepair.repairCurrentFile(directory);
             Options options = adjustOptions.apply(createOptions());
-            return new RocksDbStore(directory, openDatabase(options, directory), options);
+            var store = new RocksDbStore(directory, openDatabase(options, directory), options);
+            store.populateLastLevel();
+            return store;
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
             throw new StorageException("Cannot open directory=" + directory + ": " + exception, false, exception);
+        }
+    }
+
+    /**
+     * While a store has at most three table files, all in level 0, RocksDB's point reads ignore their key ranges. A false
+     * positive of a Bloom filter then reads a bad block for a key that it cannot hold. One file in another level ends that.
+     */
+    private void populateLastLevel() throws RocksDBException {
+        try {
+            if (database.getLiveFilesMetaData().stream().allMatch(file -> file.level() == 0)) {
+                // The empty key precedes all others, so the compaction reads no existing file.
+                database.put(writeOptions, new byte[0], new byte[0]);
+                database.compactRange(null, new byte[] {0});
+            }
+        } catch (RocksDBException exception) {
+            close();
+            throw exception;
         }
     }
 

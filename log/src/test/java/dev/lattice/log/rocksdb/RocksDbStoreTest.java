@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -211,7 +213,7 @@ class RocksDbStoreTest {
             store.write(new WriteBatch().put(toBytes(key), value), true);
             store.compactRange(toBytes(key), toBytes(key));
             long actualBytes = store.database.getLiveFilesMetaData().stream()
-                    .filter(table -> table.smallestKey()[0] == key)
+                    .filter(table -> Arrays.equals(table.smallestKey(), toBytes(key)))
                     .mapToLong(table -> table.size())
                     .sum();
             if (actualBytes == tableBytes) {
@@ -235,8 +237,10 @@ class RocksDbStoreTest {
             store.write(new WriteBatch().put(toBytes(1), value), true);
             store.compactRange(toBytes(0), toBytes(9));
         }
-        try (var tables = Files.newDirectoryStream(directory.resolve("store"), "*.sst");
-                var channel = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
+        Path largestTable = listTables().stream()
+                .max(Comparator.comparingLong(table -> table.toFile().length()))
+                .orElseThrow();
+        try (var channel = FileChannel.open(largestTable, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.allocate(16), 50_000);
         }
     }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreSalvageTest {
     private static final int SHARD_COUNT = 3;
@@ -102,20 +101,9 @@ class StoreSalvageTest {
     }
 
     /** A seek reads the first block of every later table file of level 0, whatever its end key. */
-    @Test
-    void keepsKeysBeforeTableFileWithBadFirstBlock() throws IOException {
-        assertKeepsKeysBeforeBadFirstBlock(4);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "With under four files, a point read fails after a false positive of the Bloom filter",
-            withExceptions = AssertionError.class)
-    void keepsKeysBeforeBadFirstBlockInStoreOfThreeFiles() throws IOException {
-        assertKeepsKeysBeforeBadFirstBlock(3);
-    }
-
-    private void assertKeepsKeysBeforeBadFirstBlock(int fileCount) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void keepsKeysBeforeTableFileWithBadFirstBlock(int fileCount) throws IOException {
         int damagedIndex = 100;
         Path source = directory.resolve("store");
         try (var store = RocksDbStore.open(source)) {
@@ -136,6 +124,26 @@ class StoreSalvageTest {
             assertThatThrownBy(() -> store.get(createKey(DAMAGED_SHARD, damagedIndex)))
                     .isInstanceOf(StorageException.class);
             assertThat(store.get(createKey(DAMAGED_SHARD, 149))).isEqualTo(createValue(DAMAGED_SHARD, 149));
+        }
+    }
+
+    /** About 100 of these keys are false positives of the damaged file's Bloom filter. */
+    @Test
+    void readsKeysOutsideOnlyTableFileDespiteItsBadBlock() throws IOException {
+        Path source = directory.resolve("store");
+        try (var store = RocksDbStore.open(source)) {
+            var batch = new WriteBatch();
+            for (int index = 0; index < KEY_COUNT; index++) {
+                batch.put(createKey(DAMAGED_SHARD, index), createValue(DAMAGED_SHARD, index));
+            }
+            store.write(batch, true);
+        }
+        flipBit(source, new String(createValue(DAMAGED_SHARD, 0), 1_000, 24, StandardCharsets.ISO_8859_1));
+
+        try (var store = RocksDbStore.open(source)) {
+            for (int index = 0; index < 10_000; index++) {
+                assertThat(store.get(createKey(0, index))).isNull();
+            }
         }
     }
 
@@ -277,10 +285,14 @@ class StoreSalvageTest {
             }
         }
 
-        assertThatThrownBy(() -> StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER))
-                .isInstanceOfSatisfying(
-                        StorageException.class,
-                        exception -> assertThat(exception.isCorruption()).isTrue());
+        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"), APPLIER);
+
+        try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
+            assertThatThrownBy(() -> store.get(createKey(DAMAGED_SHARD, 0)))
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            exception -> assertThat(exception.isCorruption()).isTrue());
+        }
     }
 
     @Test
