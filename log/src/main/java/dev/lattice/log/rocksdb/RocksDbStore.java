@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.rocksdb.BlockBasedTableConfig;
@@ -31,6 +32,8 @@ import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
@@ -241,6 +244,15 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             }
             throw new RestartRequiredException(
                     "The store in directory=" + directory + " has failed; the next start recovers it", failure);
+        }
+    }
+
+    @Override
+    public long estimateBytes(byte[] startKey, byte[] endKey) {
+        try (var start = new Slice(startKey);
+                var end = new Slice(endKey)) {
+            return database.getApproximateSizes(
+                    List.of(new org.rocksdb.Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
         }
     }
 

@@ -114,7 +114,7 @@ public final class NodeStorage {
         applier.startDueApplies(replicas, unappliedBytes > context.settings().maxNodeBacklogBytes() / 2);
         retention.deleteExpiredBatches(isBeingCopied);
         compactor.compactIfDue();
-        purger.purgeIfDue();
+        purger.purgeIfDue(replicas);
         storeWriter.probeFailedStore();
         groupCommit.probeIdleJournal();
     }

@@ -1,30 +1,30 @@
 package dev.lattice.log.storage;
 
 import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Removes deleted key ranges from the disk. A {@link PendingPurge} is stored atomically with each deletion, so it survives
- * a restart. It runs once the entries that wrote the range are no longer retained, and compacts both.
+ * a restart. Once the entries that wrote the range are no longer retained, it joins the next {@link PurgePlan}.
  */
 public final class StorePurger {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorePurger.class);
     private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** After a purge, the next one waits this many times its duration, which leaves the disk to the journal. */
-    private static final int PAUSE_FACTOR = 4;
-
     private final NodeContext context;
     private final StoreWriter storeWriter;
+    private @Nullable PurgePlan plan;
+    private long[] resetCounts = {};
+    private int finishedCompactionCount;
     private long dueNanos;
     private boolean running;
 
@@ -46,70 +46,58 @@ public final class StorePurger {
         }
     }
 
-    /** Compacts the ranges of one purge that is ready, and returns it. Blocks. */
-    static Optional<PendingPurge> compactNextRange(KeyValueStore store) {
-        Optional<PendingPurge> nextPurge = findReadyPurge(store);
-        nextPurge.ifPresent(purge -> {
-            store.compactRange(purge.startKey(), purge.endKey());
-            store.compactRange(createFirstBatchKey(purge), createEndBatchKey(purge));
-        });
-        return nextPurge;
-    }
-
-    void purgeIfDue() {
-        long startNanos = context.clock().getNanos();
-        if (running || startNanos < dueNanos) {
+    void purgeIfDue(List<Replica> replicas) {
+        if (running || context.clock().getNanos() < dueNanos) {
             return;
         }
         running = true;
         KeyValueStore store = context.environment().store();
-        Runnable pollLater = () -> scheduleNextPurge(POLL_INTERVAL_NANOS);
-        Runnable continuePurging =
-                () -> scheduleNextPurge(PAUSE_FACTOR * context.clock().getNanosSince(startNanos));
-        context.environment()
-                .readExecutor()
-                .submit(
-                        () -> compactNextRange(store),
-                        finishedPurge -> finishedPurge.ifPresentOrElse(
-                                purge -> storeWriter.writeBatch(
-                                        new WriteBatch().delete(StoreFormat.createPurgeKey(purge)),
-                                        false,
-                                        continuePurging,
-                                        pollLater),
-                                pollLater),
-                        failure -> {
-                            LOGGER.warn(
-                                    "Cannot compact deleted data off the disk",
-                                    StorageFailures.requireStorageFailure(failure));
-                            pollLater.run();
-                        });
+        PurgePlan currentPlan = plan;
+        if (currentPlan == null) {
+            resetCounts = replicas.stream().mapToLong(Replica::getResetCount).toArray();
+            submitTask(() -> PurgePlan.createPlan(store), newPlan -> {
+                plan = newPlan.purges().isEmpty() ? null : newPlan;
+                finishedCompactionCount = 0;
+                scheduleNextStep(plan == null ? POLL_INTERVAL_NANOS : 0);
+            });
+        } else if (finishedCompactionCount < currentPlan.compactions().size()) {
+            compactRange(store, currentPlan.compactions().get(finishedCompactionCount));
+        } else {
+            // A replica that was discarded again has recorded the same purge again, perhaps after its compaction.
+            WriteBatch batch = currentPlan.createCompletionBatch(
+                    shard -> replicas.get(shard).getResetCount() == resetCounts[shard]);
+            storeWriter.writeBatch(batch, false, this::endPlan, this::endPlan);
+        }
     }
 
-    private void scheduleNextPurge(long delayNanos) {
+    /** Afterwards the purger pauses for as long as the compaction took, which leaves the disk to the journal. */
+    private void compactRange(KeyValueStore store, KeyRange range) {
+        long startNanos = context.clock().getNanos();
+        submitTask(
+                () -> {
+                    store.compactRange(range.startKey(), range.endKey());
+                    return range;
+                },
+                compactedRange -> {
+                    finishedCompactionCount++;
+                    scheduleNextStep(context.clock().getNanosSince(startNanos));
+                });
+    }
+
+    private <T> void submitTask(Supplier<T> task, Consumer<T> onSuccess) {
+        context.environment().readExecutor().submit(task, onSuccess, failure -> {
+            LOGGER.warn("Cannot compact deleted data off the disk", StorageFailures.requireStorageFailure(failure));
+            scheduleNextStep(POLL_INTERVAL_NANOS);
+        });
+    }
+
+    private void endPlan() {
+        plan = null;
+        scheduleNextStep(POLL_INTERVAL_NANOS);
+    }
+
+    private void scheduleNextStep(long delayNanos) {
         running = false;
         dueNanos = context.clock().getNanos() + delayNanos;
-    }
-
-    private static Optional<PendingPurge> findReadyPurge(KeyValueStore store) {
-        List<PendingPurge> readyPurges = new ArrayList<>(1);
-        Set<Integer> waitingShards = new HashSet<>();
-        StoreFormat.visitPendingPurges(store, purge -> {
-            if (waitingShards.contains(purge.shard())
-                    || store.findLast(createFirstBatchKey(purge), createEndBatchKey(purge)) != null) {
-                waitingShards.add(purge.shard());
-            } else {
-                readyPurges.add(purge);
-            }
-            return readyPurges.isEmpty();
-        });
-        return readyPurges.stream().findFirst();
-    }
-
-    private static byte[] createFirstBatchKey(PendingPurge purge) {
-        return StoreFormat.createBatchKey(purge.shard(), 0);
-    }
-
-    private static byte[] createEndBatchKey(PendingPurge purge) {
-        return StoreFormat.createBatchKey(purge.shard(), purge.lastIndex() + 1);
     }
 }

@@ -21,6 +21,11 @@ public interface KeyValueStore extends KeyValueReader {
      */
     void write(WriteBatch batch, boolean sync);
 
+    /** Returns about how many bytes of the store's files hold {@code [startKey, endKey)}. Reads no values. */
+    default long estimateBytes(byte[] startKey, byte[] endKey) {
+        return 0;
+    }
+
     /** Rewrites the files that hold {@code [startKey, endKey)}, so that deleted values leave the disk. Slow. */
     void compactRange(byte[] startKey, byte[] endKey);
 }
