@@ -78,6 +78,28 @@ tests:
       - {alertname: LatticeDiskUnhealthy, eval_time: 15m, exp_alerts: []}
   - interval: 1m
     input_series:
+      - {series: 'lattice_log_scrub_age_seconds{job="lattice",instance="n1"}', values: 700000x20}
+      - {series: 'lattice_log_scrub_age_seconds{job="lattice",instance="n2"}', values: 86400x20}
+    alert_rule_test:
+      - alertname: LatticeScrubOverdue
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A sequencer has not verified its store for 7 days. Check its log, or add sequencers.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_log_scrub_failures_total{job="lattice",instance="n1"}', values: 0x10 1x10}
+      - {series: 'lattice_log_scrub_failures_total{job="lattice",instance="n2"}', values: 0x20}
+    alert_rule_test:
+      - alertname: LatticeScrubFoundDamage
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A sequencer is repairing bad blocks in its store. Replace its disk if that repeats.
+  - interval: 1m
+    input_series:
       - {series: 'lattice_sequencer_storage_read_failures_total{job="lattice",instance="n1"}', values: 0x10 1x10}
     alert_rule_test:
       - alertname: LatticeReadFailures

@@ -32,6 +32,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A sequencer's disk is stalled, full or failing.
+      - alert: LatticeScrubOverdue
+        expr: lattice_log_scrub_age_seconds > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A sequencer has not verified its store for 7 days. Check its log, or add sequencers.
+      - alert: LatticeScrubFoundDamage
+        expr: increase(lattice_log_scrub_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A sequencer is repairing bad blocks in its store. Replace its disk if that repeats.
       - alert: LatticeCoordinatorDiskUnhealthy
         expr: lattice_coordination_disk_healthy == 0
         for: 1m

@@ -10,7 +10,9 @@ public enum LogCounter {
     WITNESS_PUBLICATIONS("witness.publications", "Writes of the peers' disk positions to the coordinators"),
     WITNESS_READS("witness.reads", "Reads of all witnessed disk positions from the coordinators"),
     COPIES("copies", "Shards that this node has copied from a peer"),
-    COPY_BYTES("copy.bytes", "Bytes that this node has transferred for shard copies");
+    COPY_BYTES("copy.bytes", "Bytes that this node has transferred for shard copies"),
+    SCRUB_BYTES("scrub.bytes", "Bytes of the store that this node has read to verify them"),
+    SCRUB_FAILURES("scrub.failures", "Replicas in which the scrub has found unreadable keys");
 
     private final String meterName;
     private final String description;

@@ -7,6 +7,7 @@ import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +55,8 @@ record ClusterStatus(
             String state,
             int servedShards,
             int replicas,
-            int editsPerSecond) {}
+            int editsPerSecond,
+            long scrubAgeSeconds) {}
 
     record HotDocument(String id, String owner, int editsPerSecond) {}
 
@@ -176,7 +178,10 @@ record ClusterStatus(
                 status.stream()
                         .flatMap(current -> current.shardEditsPerSecond().values().stream())
                         .mapToInt(Integer::intValue)
-                        .sum());
+                        .sum(),
+                status.map(NodeStatus::replication)
+                        .map(ReplicationStatus::scrubAgeSeconds)
+                        .orElse(0L));
     }
 
     private static String describeState(ClusterView cluster, NodeView node, int replicaCount) {

@@ -105,7 +105,7 @@ final class StatusCommand implements Callable<Integer> {
         Tables.printTable(
                 List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));
         Tables.printTable(
-                List.of("SEQUENCER", "ADDRESS", "ZONE", "CELL", "STATE", "SERVES", "REPLICAS", "EDITS/S"),
+                List.of("SEQUENCER", "ADDRESS", "ZONE", "CELL", "STATE", "SERVES", "REPLICAS", "EDITS/S", "SCRUB AGE"),
                 status.sequencers(),
                 row -> List.of(
                         row.id(),
@@ -115,7 +115,8 @@ final class StatusCommand implements Callable<Integer> {
                         row.state(),
                         row.servedShards(),
                         row.replicas(),
-                        row.editsPerSecond()));
+                        row.editsPerSecond(),
+                        row.scrubAgeSeconds() / 60 + " min"));
         Tables.printTable(
                 List.of("ROLE", "NODE", "RELEASE", "MAX LEVEL"),
                 status.releases(),

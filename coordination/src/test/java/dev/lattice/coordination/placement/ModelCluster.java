@@ -263,7 +263,7 @@ final class ModelCluster {
                         Map.of(),
                         Map.of(),
                         List.of(),
-                        new ReplicationStatus(Map.of(), Map.of(), receivedPageCounts.getOrDefault(nodeId, 0))));
+                        new ReplicationStatus(Map.of(), Map.of(), receivedPageCounts.getOrDefault(nodeId, 0), 0)));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

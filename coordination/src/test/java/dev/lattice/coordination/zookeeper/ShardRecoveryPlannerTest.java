@@ -172,7 +172,7 @@ class ShardRecoveryPlannerTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                new ReplicationStatus(ownerlessLogs, Map.of(), 0));
+                new ReplicationStatus(ownerlessLogs, Map.of(), 0, 0));
         earlierStatuses.put(nodeId, new Versioned<>(status, 0));
         laterStatuses.put(nodeId, new Versioned<>(status, 1));
     }

@@ -252,7 +252,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         try (var start = new Slice(startKey);
                 var end = new Slice(endKey)) {
             return database.getApproximateSizes(
-                    List.of(new org.rocksdb.Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+                            List.of(new org.rocksdb.Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
         }
     }
 

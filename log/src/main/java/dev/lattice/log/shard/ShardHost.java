@@ -14,6 +14,7 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.log.storage.StoreScrubber;
 import dev.lattice.log.transfer.ReplicaRepairs;
 import dev.lattice.log.transfer.TransferServer;
 import dev.lattice.log.transfer.Transfers;
@@ -53,6 +54,7 @@ public final class ShardHost {
     private final ShardEvents events;
     private final TransferServer transferServer;
     private final ReplicaRepairs repairs;
+    private final StoreScrubber scrubber;
     private final CommitLatency commitLatency;
     private boolean closed;
 
@@ -82,6 +84,7 @@ public final class ShardHost {
                 listener);
         commitLatency = new CommitLatency(context.getLoop(), storage.getGroupCommit(), network);
         transferServer = new TransferServer(context, storage, hello, this::reportCorruption);
+        scrubber = new StoreScrubber(context, storage, this::reportCorruption);
         repairs = new ReplicaRepairs(
                 context,
                 storage,
@@ -119,6 +122,10 @@ public final class ShardHost {
                 () -> countShards(Shard::isUnverifiedMember));
         registerGauge("unapplied.bytes", "Log entries that are not yet in the store", storage::getUnappliedBytes);
         registerGauge(
+                "scrub.age.seconds",
+                "The time since the start of the last complete verification of the store",
+                scrubber::getAgeSeconds);
+        registerGauge(
                 "degraded",
                 "1 while this node is so slow that its peers take its shards",
                 () -> services.health().isDegraded() ? 1 : 0);
@@ -145,6 +152,7 @@ public final class ShardHost {
         services.transfers().handleTick();
         transferServer.handleTick();
         repairs.handleTick();
+        scrubber.handleTick();
         storage.handleTick(transferServer::isBeingCopied);
     }
 
@@ -259,7 +267,8 @@ public final class ShardHost {
         return new ReplicationStatus(
                 ownerlessLogs,
                 listLaggingShardsByFollower(),
-                services.transfers().getReceivedPageCount());
+                services.transfers().getReceivedPageCount(),
+                scrubber.getAgeSeconds());
     }
 
     public long countLaggingReplicas() {

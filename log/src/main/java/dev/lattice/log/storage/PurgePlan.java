@@ -78,7 +78,8 @@ record PurgePlan(List<PendingPurge> purges, List<KeyRange> compactions) {
             if (lastIndex < 0 || !canMerge(store, mergedRanges.get(lastIndex), range)) {
                 mergedRanges.add(range);
             } else if (Arrays.compareUnsigned(mergedRanges.get(lastIndex).endKey(), range.endKey()) < 0) {
-                mergedRanges.set(lastIndex, new KeyRange(mergedRanges.get(lastIndex).startKey(), range.endKey()));
+                mergedRanges.set(
+                        lastIndex, new KeyRange(mergedRanges.get(lastIndex).startKey(), range.endKey()));
             }
         }
         return mergedRanges;

@@ -13,6 +13,7 @@ import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,6 +26,7 @@ public final class StoreFormat {
     private static final int BATCH_TAG = 'e';
     private static final int CURSOR_TAG = 'c';
     private static final int PURGE_TAG = 'x';
+    private static final int SCRUB_TAG = 'v';
 
     /** The first byte of the keys of a {@link ChangeIndex}, which is valid only if it is complete. */
     public static final int CHANGE_INDEX_TAG = 'i';
@@ -137,6 +139,15 @@ public final class StoreFormat {
         batch.deleteRange(createKey(CHANGE_INDEX_TAG, shard), createKey(CHANGE_INDEX_TAG, shard + 1));
         batch.delete(createKey(POSITION_TAG, shard));
         deleteCopyCursor(batch, shard);
+    }
+
+    static Optional<ScrubCursor> readScrubCursor(KeyValueReader store) {
+        return Optional.ofNullable(store.get(new byte[] {SCRUB_TAG}))
+                .map(value -> decodeValue(value, ScrubCursor::readFrom));
+    }
+
+    static void putScrubCursor(WriteBatch batch, ScrubCursor cursor) {
+        batch.put(new byte[] {SCRUB_TAG}, encodeValue(cursor));
     }
 
     static void putPendingPurge(WriteBatch batch, PendingPurge purge) {

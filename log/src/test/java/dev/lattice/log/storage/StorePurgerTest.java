@@ -7,26 +7,26 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.protocol.codec.ByteWriter;
-import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.testkit.SimulatedDisk;
 import dev.lattice.testkit.Simulation;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StorePurgerTest {
@@ -92,7 +92,9 @@ class StorePurgerTest {
 
             assertThat(plan.purges()).hasSize(2000);
             assertThat(plan.compactions()).hasSize(1);
-            assertThat(listPendingPurges(store)).extracting(PendingPurge::lastIndex).containsExactly(9L);
+            assertThat(listPendingPurges(store))
+                    .extracting(PendingPurge::lastIndex)
+                    .containsExactly(9L);
             assertThat(store.get(createStateKey(3999))).containsExactly(42);
         }
         assertThat(containsSecret()).isFalse();

@@ -11,10 +11,12 @@ import java.util.Map;
  * @param laggingShardsByFollower the shards that the node serves, for each member that does not keep up with them
  * @param receivedPageCount the pages of catch-ups and copies that this process has received; a large page counts
  *     once for each part
+ * @param scrubAgeSeconds the age of the oldest stored data that the node's scrub has not verified since
  */
 public record ReplicationStatus(
         Map<Integer, ReplicaLog> ownerlessLogs,
         Map<String, List<Integer>> laggingShardsByFollower,
-        long receivedPageCount) {
-    public static final ReplicationStatus EMPTY = new ReplicationStatus(Map.of(), Map.of(), 0);
+        long receivedPageCount,
+        long scrubAgeSeconds) {
+    public static final ReplicationStatus EMPTY = new ReplicationStatus(Map.of(), Map.of(), 0, 0);
 }

@@ -1,0 +1,22 @@
+# Scrubbing the store
+
+## Problem
+
+Most contracts are never opened again, and RocksDB never rewrites a settled file of the last level. A bad block there stayed unnoticed until someone ran `admin verify`, so each replica could lose the same document in turn.
+
+## Options
+
+| Option | Result |
+|---|---|
+| RocksDB's `verifyChecksum` | Not built. It is one call over all files, with no rate, no progress and no key, and the simulator has no such call |
+| Periodic compaction | Not built. It writes the whole store, and a compaction that meets a bad block restarts the node |
+| Scan the replicas' keys (chosen) | The same read as a repair's, so it finds exactly what a repair can fix, and it runs in the simulator |
+
+`StoreScrubber` reads up to 1 MiB per step, at 4 MiB/s, and hands a damaged shard to `reportCorruption`. That rate covers 2 million contracts of 50 kB on 12 sequencers in 1.7 hours (computed).
+Its cursor is stored every 64 MiB, so restarts do not starve the last shards. The reported age counts from the start of the last complete pass, which is an upper bound.
+
+## Limits
+
+- It verifies checksums, and compares no replicas: that remains the job of `admin verify`.
+- It reads through the page cache, and skips the retained entries and the change index, whose loss damages no replica. RocksDB checks a file's index and filter when it opens that file.
+- The age is 0 in a process's first minute, before the cursor is read.
