@@ -13,4 +13,6 @@ Release 0.3.0 sets such a store aside and copies its replicas, as it would have 
 
 **Tests.** `DamagedReplicasTest.unansweredRepairFallsBackToCopyAtFeatureLevelThree`, `shardWithBadBlockOnEachReplicaStaysServedAtFeatureLevelThree` and `StoreSalvageTest.hasDamageMarkerUntilLostKeysAreDurablyReplaced`. Both real runs now end with `VERIFIED`.
 
+Servers no longer run below level 4, so this fix and its tests are gone; a store with that `DAMAGED` file still opens.
+
 **First attempt.** The whole repair needed level 4. A model tester showed that three damaged replicas then stayed unserved at level 3, and that `force-recover` kept only one of them. Its script now ends with every document correct.

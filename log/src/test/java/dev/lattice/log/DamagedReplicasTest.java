@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.log.storage.StoreFormat;
-import dev.lattice.protocol.cluster.ClusterConfig;
-import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.ReplicaLog;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.LostRanges;
@@ -18,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,31 +108,13 @@ class DamagedReplicasTest {
     }
 
     @Test
-    void shardWithBadBlockOnEachReplicaStaysServedAtFeatureLevelThree() {
-        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 3));
+    void shardWithBadBlockOnEachReplicaStaysServedAfterSimultaneousReports() {
         nodes.forEach(node -> restartWithBadBlock(node, false));
 
         nodes.forEach(node -> node.getLog().reportCorruption(0));
 
         cluster.runFor(Duration.ofSeconds(1));
         cluster.commitEntries(0, 1);
-    }
-
-    /** Peers of release 0.3.0 answer no request of a repair in place. */
-    @Test
-    void unansweredRepairFallsBackToCopyAtFeatureLevelThree() {
-        TestNode node = nodes.get(1);
-        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 3));
-        restartWithBadBlock(node, false);
-        cluster.isolateNode(node);
-        BooleanSupplier needsCopy = () -> node.getLog().getHealth().replication().ownerlessLogs().values().stream()
-                .anyMatch(ReplicaLog::damaged);
-
-        node.getLog().reportCorruption(0);
-
-        cluster.waitUntil("the damage report", needsCopy);
-        cluster.waitUntil("the repair in place", () -> !needsCopy.getAsBoolean());
-        cluster.waitUntil("the fallback to a copy", needsCopy);
     }
 
     /** A salvage does not know the shard count, and every read searches the lost ranges. */

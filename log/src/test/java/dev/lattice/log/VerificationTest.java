@@ -7,7 +7,6 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.Verification;
-import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.testkit.SimulatedCoordinator;
 import dev.lattice.testkit.SimulatedDisk;
@@ -62,15 +61,6 @@ class VerificationTest {
         follower.kill();
 
         assertShardRecoversWithoutOwner();
-    }
-
-    @Test
-    void crashMarkerDoesNotCountWhileOwnersMayCommitWithoutWitness() {
-        commitWithoutLaggingReplica();
-        follower.kill();
-        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 3));
-
-        assertShardWaitsForOwner();
     }
 
     @Test

@@ -10,7 +10,6 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.witness.RollbackDetector;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -123,15 +122,14 @@ public final class Registration {
                 DiskAge.assessDisk(identity, contents.writeCounter(), previous.orElse(null), marker, witnessedReports);
         boolean mayHaveResumed = !witnessedReports.isEmpty()
                 || (marker != null && marker.writeCounter() == RollbackDetector.ROLLED_BACK);
-        boolean matchesMarker = diskAge != DiskAge.OLD
+        // A snapshot can roll the marker back too. That is harmless, because every owner publishes its partial commits.
+        boolean trustsMarker = diskAge != DiskAge.OLD
                 && marker != null
                 && previous.isPresent()
                 && marker.incarnation() == previous.get().incarnation();
-        if (identity != null && (diskAge == DiskAge.CURRENT || matchesMarker)) {
+        if (identity != null && (diskAge == DiskAge.CURRENT || trustsMarker)) {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
-        // A snapshot can roll the marker back too. That is harmless only if every owner publishes its partial commits.
-        boolean trustsMarker = matchesMarker && Feature.WITNESSED_COMMITS.isEnabledAt(config.featureLevel());
         LOGGER.info("Starting nodeId={} with diskAge={}, trustsMarker={}", environment.nodeId(), diskAge, trustsMarker);
         var storage = new NodeStorage(context, contents, applier);
         for (Replica replica : storage.getReplicas()) {

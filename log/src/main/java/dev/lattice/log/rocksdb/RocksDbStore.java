@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -52,7 +51,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Tells the next start that the database is damaged, which opening it would not reveal. */
     private static final String DAMAGE_MARKER_FILE = "DAMAGED";
 
-    /** With this content, that file stops only release 0.3.0, which would take {@link LostRanges} for absent keys. */
+    /** With this content, which release 0.4.0 writes into a store with {@link LostRanges}, that file reports no damage. */
     private static final byte[] LOST_RANGES_MARKER = "The store has lost key ranges\n".getBytes(StandardCharsets.UTF_8);
 
     private final Path directory;
@@ -88,7 +87,8 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     private static RocksDbStore open(Path directory, UnaryOperator<Options> adjustOptions) {
         try {
-            if (Files.exists(directory.resolve(DAMAGE_MARKER_FILE)) && !hasLostRangesMarker(directory)) {
+            Path markerFile = directory.resolve(DAMAGE_MARKER_FILE);
+            if (Files.exists(markerFile) && !Arrays.equals(Files.readAllBytes(markerFile), LOST_RANGES_MARKER)) {
                 throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
             }
             Files.createDirectories(directory);
@@ -231,7 +231,6 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             lostRanges = remainingRanges;
             if (sync) {
                 database.flush(flushOptions);
-                updateLostRangesMarker();
             }
         } catch (RocksDBException exception) {
             StorageException failure = translateException("write", exception);
@@ -276,31 +275,6 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         writeOptions.close();
         flushOptions.close();
         options.close();
-    }
-
-    private static boolean hasLostRangesMarker(Path directory) throws IOException {
-        Path markerFile = directory.resolve(DAMAGE_MARKER_FILE);
-        return Files.exists(markerFile) && Arrays.equals(Files.readAllBytes(markerFile), LOST_RANGES_MARKER);
-    }
-
-    /** Makes the marker file match {@link #lostRanges}, which must be durable. */
-    private void updateLostRangesMarker() {
-        Path markerFile = directory.resolve(DAMAGE_MARKER_FILE);
-        try {
-            if (lostRanges.ranges().isEmpty()) {
-                if (hasLostRangesMarker(directory)) {
-                    Files.delete(markerFile);
-                }
-            } else if (!Files.exists(markerFile)) {
-                // A partial file would cause another salvage.
-                Path temporaryFile = Files.write(directory.resolve(DAMAGE_MARKER_FILE + ".tmp"), LOST_RANGES_MARKER);
-                FileOperations.syncPath(temporaryFile);
-                Files.move(temporaryFile, markerFile, StandardCopyOption.ATOMIC_MOVE);
-                FileOperations.syncPath(directory);
-            }
-        } catch (IOException exception) {
-            throw new StorageException("Cannot update markerFile=" + markerFile + ": " + exception, false, exception);
-        }
     }
 
     /**

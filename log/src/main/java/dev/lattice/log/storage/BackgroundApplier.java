@@ -3,7 +3,6 @@ package dev.lattice.log.storage;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.NodeContext;
-import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.Arrays;
@@ -108,12 +107,10 @@ final class BackgroundApplier {
             return;
         }
         int shard = replica.getShard();
-        boolean isDamageTolerated = replica.isDamageTolerated()
-                && context.environment().getClusterLevel().isEnabled(Feature.IN_PLACE_REPAIRS);
-        boolean indexesChanges = context.environment().getClusterLevel().isEnabled(Feature.CHANGE_INDEX);
+        boolean isDamageTolerated = replica.isDamageTolerated();
         LogPrefix prefix = replica.getTail().getPrefix(entries.getLastIndex());
         storeWriter.submitTask(
-                store -> writeEntries(store, shard, entries, prefix, isDamageTolerated, indexesChanges),
+                store -> writeEntries(store, shard, entries, prefix, isDamageTolerated),
                 retainedBytes -> {
                     retention.addBatch(shard, entries.getLastIndex(), retainedBytes);
                     if (replica.getResetCount() == resetCount) {
@@ -139,12 +136,7 @@ final class BackgroundApplier {
 
     /** Runs on the apply thread, and returns the bytes retained for catch-up. */
     private int writeEntries(
-            KeyValueStore store,
-            int shard,
-            EntryBatch entries,
-            LogPrefix prefix,
-            boolean isDamageTolerated,
-            boolean indexesChanges) {
+            KeyValueStore store, int shard, EntryBatch entries, LogPrefix prefix, boolean isDamageTolerated) {
         var batch = new WriteBatch();
         int retainedBytes = StoreFormat.putRetainedEntries(batch, shard, entries);
         LogPosition storedPosition = StoreFormat.readAppliedPosition(store, shard);
@@ -164,9 +156,7 @@ final class BackgroundApplier {
                 }
                 StorePurger.recordDeletedRanges(batch, shard, entries.getLastIndex());
             }
-            if (indexesChanges) {
-                new ChangeIndex(shard, entryApplier).putEntries(store, entries, batch);
-            }
+            new ChangeIndex(shard, entryApplier).putEntries(store, entries, batch);
             StoreFormat.putAppliedPrefix(batch, shard, prefix);
             store.write(batch, false);
         }

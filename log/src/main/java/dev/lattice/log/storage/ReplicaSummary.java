@@ -31,7 +31,7 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
                 ReplicaState.readFrom(reader),
                 LogPosition.readFrom(reader),
                 LogPosition.readFrom(reader),
-                reader.hasRemaining() ? reader.readList(ByteReader::readInt32) : List.of());
+                reader.readList(ByteReader::readInt32));
     }
 
     /** Returns the log's prefix through {@code position}, with its checksum if this summary has it. */

@@ -12,7 +12,6 @@ import dev.lattice.log.storage.PartitionReader;
 import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
-import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
@@ -95,11 +94,8 @@ final class RangeRepair {
     }
 
     private void handleResponse(TransferResponse response) {
-        // A peer of release 0.3.0 refuses this request, although it could supply a copy.
-        boolean hasSourceFailed = response instanceof TransferResponse.RangePage read
-                ? !Arrays.equals(read.readEndKey(), read.nextKey())
-                : context.environment().getClusterLevel().isEnabled(Feature.IN_PLACE_REPAIRS);
-        if (hasSourceFailed) {
+        if (!(response instanceof TransferResponse.RangePage read)
+                || !Arrays.equals(read.readEndKey(), read.nextKey())) {
             onSourceFailure.run();
         }
         if (!(response instanceof TransferResponse.RangePage page)

@@ -8,7 +8,6 @@ import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
-import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.Arrays;
 import java.util.Objects;
@@ -65,9 +64,7 @@ final class ShardCopy extends Transfer {
     }
 
     private void requestChunk(CopyCursor cursor) {
-        boolean acceptsGaps = replica.getTail().getLastIndex() == 0
-                && context.environment().getClusterLevel().isEnabled(Feature.COPY_GAPS)
-                && mayAcceptGaps.test(replica.getShard());
+        boolean acceptsGaps = replica.getTail().getLastIndex() == 0 && mayAcceptGaps.test(replica.getShard());
         var request = new TransferRequest.ReadChunk(
                 replica.getShard(), cursor.snapshotId(), cursor.nextKey(), acceptsGaps, batchCount);
         throttle.runWhenAllowed(guardTask(() -> {

@@ -21,7 +21,7 @@ public sealed interface TransferRequest extends TypedMessage {
                         fields.readVarint32(),
                         fields.readVarint(),
                         fields.readBytes(),
-                        fields.hasRemaining() && fields.readBoolean(),
+                        fields.readBoolean(),
                         fields.hasRemaining() ? fields.readVarint32() : 1);
             case ReadRange.TYPE ->
                 new ReadRange(fields.readVarint32(), fields.readVarint(), fields.readBytes(), fields.readBytes());
@@ -32,7 +32,7 @@ public sealed interface TransferRequest extends TypedMessage {
     /**
      * Reads committed entries or, unless {@code target} is {@link LogPosition#START}, the log that ends at {@code target}.
      * The page starts after the sender's {@code last} prefix if the source has that in memory, else after {@code
-     * afterIndex}. It has up to {@code batchCount} times the source's batch size; release 0.3.0 ignores that field.
+     * afterIndex}. It has up to {@code batchCount} times the source's batch size; release 0.4.0 ignores that field.
      */
     record ReadEntries(int shard, long afterIndex, LogPrefix last, LogPosition target, int batchCount)
             implements TransferRequest, ShardMessage {

@@ -33,7 +33,6 @@ public sealed interface PeerRequest extends TypedMessage {
                         EntryBatch.readFrom(fields));
             case CatchUp.TYPE -> new CatchUp(fields.readVarint32(), fields.readVarint(), fields.readBoolean());
             case Confirm.TYPE -> new Confirm(fields.readVarint32(), fields.readVarint(), fields.readVarint());
-            // Feature level 1 sends type 9, which is ignored.
             default -> null;
         };
     }

@@ -26,7 +26,7 @@ public sealed interface PeerResponse extends TypedMessage {
                         fields.readBoolean(),
                         fields.readBoolean(),
                         ReplicaSummary.readFrom(fields),
-                        fields.hasRemaining() && fields.readBoolean());
+                        fields.readBoolean());
             case NewerRecord.TYPE -> new NewerRecord(RecordCodec.readRecord(fields));
             case FenceReply.TYPE ->
                 new FenceReply(

@@ -228,21 +228,13 @@ class StoreSalvageTest {
         }
     }
 
-    /** Release 0.3.0 would take lost keys for absent ones, but replaces a store that has this file. */
     @Test
-    void hasDamageMarkerUntilLostKeysAreDurablyReplaced() throws IOException {
+    void opensStoreWithLostRangesMarkerOfEarlierRelease() throws IOException {
         createSalvagedStore(100).close();
-        Path storeDirectory = directory.resolve("salvaged");
-        try (var store = RocksDbStore.open(storeDirectory)) {
-            store.write(new WriteBatch(), true);
-            var batch = new WriteBatch();
-            StoreFormat.deleteShard(batch, DAMAGED_SHARD);
-            store.write(batch, false);
-            assertThat(storeDirectory.resolve("DAMAGED")).exists();
+        Files.writeString(directory.resolve("salvaged/DAMAGED"), "The store has lost key ranges\n");
 
-            store.write(new WriteBatch(), true);
-
-            assertThat(storeDirectory.resolve("DAMAGED")).doesNotExist();
+        try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
+            assertThat(hasLostKeys(store, DAMAGED_SHARD)).isTrue();
         }
     }
 
