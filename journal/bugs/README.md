@@ -411,7 +411,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [valid-tls-pair-refused](valid-tls-pair-refused.md) | a gateway did not start with a matching P-521 or Ed25519 pair |
 | [verify-loses-its-report](verify-loses-its-report.md) | `admin verify` printed none of its findings once a sequencer had stopped |
 | [viewer-link-hides-stored-text](viewer-link-hides-stored-text.md) | with a viewer's link, the editor did not mention the user's unsaved text |
-| [viewer-reads-text-between-tokens](viewer-reads-text-between-tokens.md) | a returning viewer received text that was deleted while it had no token |
+| [viewer-reads-text-between-tokens](viewer-reads-text-between-tokens.md) | a returning user received text that was deleted while it had no token |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |

@@ -62,6 +62,25 @@ describe("history", () => {
     await expect.poll(() => copy!.getContents()).toEqual(content);
   });
 
+  it("saves an offline edit without showing the text that was deleted between two tokens", async () => {
+    const [online] = await openCopies(createClient(), "between-tokens", 1);
+    const offline = await createClient({ token: () => cluster.createToken("bob") }).openDocument("between-tokens");
+    const texts: string[] = [];
+    offline.on("change", () => texts.push(offline.getText()));
+    offline.disconnect();
+    const saved = offline.submit(new Delta().retain(19).insert(" now"));
+    await online!.submit(new Delta().retain(4).insert("secret first "));
+    await online!.submit(new Delta().retain(4).delete(7));
+    // `iat` counts whole seconds.
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+
+    offline.reconnect();
+    await saved;
+
+    expect(texts).toEqual(["The *******first buyer\nshall pay now.\n", "The first buyer\nshall pay now.\n"]);
+    await expect.poll(() => online!.getText()).toBe(offline.getText());
+  });
+
   it("hands back an edit that a freeze overtook, and refuses new ones", async () => {
     const [copy] = await openCopies(createClient(), "frozen", 1);
     const history = adminClient.getHistory("frozen");

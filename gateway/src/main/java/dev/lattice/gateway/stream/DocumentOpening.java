@@ -9,7 +9,6 @@ import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
-import java.util.function.Consumer;
 
 /** Answers one OPEN message on a live stream: decides between a snapshot and a resume, and checks the resume point. */
 final class DocumentOpening {
@@ -45,11 +44,8 @@ final class DocumentOpening {
     /** Ends in {@link ClientSession#startReading} or {@link ClientSession#fail}. */
     void start() {
         if (canResumeSnapshot()) {
-            long seq = request.partialDownload().seq();
-            checkAccess(
-                    seq,
-                    () -> stream.getSnapshots().requestVersion(session, seq, this::openWithSnapshot),
-                    page -> requestCurrentSnapshot());
+            stream.getSnapshots()
+                    .requestVersion(session, request.partialDownload().seq(), this::openWithSnapshot);
         } else if (request.generation() == 0) {
             requestCurrentSnapshot();
         } else if (request.generation() != stream.getGeneration()) {
@@ -78,7 +74,8 @@ final class DocumentOpening {
                                 grant.user(),
                                 stream.getDocumentId(),
                                 stream.getGeneration(),
-                                partial.seq());
+                                partial.seq())
+                && (grant.canReadHistory() || ResumeTokens.readSeq(partial.snapshotToken()) == partial.seq());
     }
 
     /** The client's previous gateway may have received entries that are still on their way to this one. */
@@ -130,36 +127,7 @@ final class DocumentOpening {
         }
         // The old token's seq stays, because it also permits the earlier points that the client may have stored.
         byte[] token = issueResumeToken(hasValidToken ? ResumeTokens.readSeq(request.resumeToken()) : request.seq());
-        checkAccess(request.seq(), () -> sendMissedChanges(token), this::withholdEntries);
-    }
-
-    /** Runs {@code onPermitted} if the user may read the entries after {@code afterSeq}; {@code onDenied} gets their first page. */
-    private void checkAccess(long afterSeq, Runnable onPermitted, Consumer<EntryCache.Page> onDenied) {
-        if (!ViewerAccess.isRestricted(grant) || afterSeq >= stream.getHeadSeq()) {
-            onPermitted.run();
-            return;
-        }
-        stream.requestPage(session, afterSeq, page -> {
-            if (ViewerAccess.permitsEntries(
-                    grant, page, stream.getHeadSeq(), context.authenticator().getTimeMillis())) {
-                onPermitted.run();
-            } else {
-                onDenied.accept(page);
-            }
-        });
-    }
-
-    private void withholdEntries(EntryCache.Page page) {
-        if (request.acceptsSnapshot()) {
-            requestCurrentSnapshot();
-            return;
-        }
-        // A client accepts no snapshot during a move. Its current connection soon catches up or ends.
-        long ageMillis = context.authenticator().getTimeMillis() - ViewerAccess.readFirstTimeMillis(page);
-        session.fail(new RefusalException(
-                ageMillis < ViewerAccess.RECOVERY_MILLIS ? ErrorCode.UNAVAILABLE : ErrorCode.HISTORY_FORBIDDEN,
-                "The entries after seq=" + request.seq()
-                        + " precede the token's iat; set acceptsSnapshot, or use the history permission"));
+        sendMissedChanges(token);
     }
 
     private void requestCurrentSnapshot() {

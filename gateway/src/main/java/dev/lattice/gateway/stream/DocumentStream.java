@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -189,18 +188,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         return cache.readPage(afterSeq, fanOut.getFlushedSeq());
     }
 
-    void fetchEntries(StreamReader reader) {
-        fetcher.addWaiter(reader.getSession(), reader::getCursor, reader::sendBacklog);
+    EntryCache.@Nullable Page readPage(long afterSeq) {
+        return cache.readPage(afterSeq, headSeq);
     }
 
-    /** Passes the first page after {@code afterSeq}, which must precede the head, to {@code onPage}, or fails {@code session}. */
-    void requestPage(ClientSession session, long afterSeq, Consumer<EntryCache.Page> onPage) {
-        EntryCache.Page page = cache.readPage(afterSeq, headSeq);
-        if (page == null) {
-            fetcher.addWaiter(session, () -> afterSeq, () -> requestPage(session, afterSeq, onPage));
-        } else {
-            onPage.accept(page);
-        }
+    void fetchEntries(StreamReader reader) {
+        fetcher.addWaiter(reader.getSession(), reader::getReadCursor, reader::sendBacklog);
     }
 
     List<StreamReader> getReaders() {

@@ -61,7 +61,8 @@ final class Heartbeats extends TimerWheel.Task {
     }
 
     byte[] encodeHeartbeat(long seq) {
-        boolean hasChecksum = seq == checksumSeq;
+        // A copy of an earlier version may hold the placeholders of an EntryMask.
+        boolean hasChecksum = seq == checksumSeq && seq == stream.getHeadSeq();
         int intervalMillis = isBusy() ? SHORT_INTERVAL_MILLIS : LONG_INTERVAL_MILLIS;
         return new ServerMessage.Heartbeat(seq, intervalMillis, hasChecksum, hasChecksum ? checksum : 0).toBytes();
     }

@@ -7,6 +7,7 @@ import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ final class StreamReader {
     private static final byte[] EMPTY = {};
     /** Bounds the time that one reader's catch-up holds the event loop. */
     private static final int MAX_BYTES_PER_TURN = 256 << 10;
+
+    /** Masking decodes every entry, so a turn handles fewer bytes. */
+    private static final int MASKING_COST_FACTOR = 8;
+
+    private static final int MASK_RESERVATION_BYTES = 1 << 20;
 
     private static final int MAX_CONCATENATED_BYTES = 128 << 10;
 
@@ -34,6 +40,12 @@ final class StreamReader {
     private @Nullable SharedSnapshot snapshot;
     private int snapshotOffset;
     private @Nullable PageTransfer transfer;
+    /** Null unless the reader lacks the history permission and may miss entries that precede its token. */
+    private @Nullable EntryMask mask;
+
+    /** The keys of the memory that is reserved for {@link #mask}. */
+    private final List<Object> maskReservations = new ArrayList<>(0);
+
     private boolean acceptsParts;
     private PartialDownload partialDownload = PartialDownload.NONE;
     /** While set, the reader is served by {@link #sendBacklog} and not by the document's shared messages. */
@@ -65,6 +77,13 @@ final class StreamReader {
         snapshotOffset = opened.snapshotOffset();
         cursor = seq;
         snapshot = initialSnapshot;
+        if (seq < stream.getHeadSeq() && EntryMask.isRequired(session.getGrant())) {
+            mask = new EntryMask(
+                    session.getGrant(),
+                    seq,
+                    stream.getHeadSeq(),
+                    context.authenticator().getTimeMillis());
+        }
         if (initialSnapshot == null
                 || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
             sendBacklog(opened.toBytes());
@@ -77,6 +96,11 @@ final class StreamReader {
 
     long getCursor() {
         return cursor;
+    }
+
+    /** Returns the entry after which the reader needs its next page. */
+    long getReadCursor() {
+        return mask != null && mask.isScanning() ? mask.getLastSeq() : cursor;
     }
 
     /** Returns whether the reader has been sent every flushed entry, and its connection can take more. */
@@ -92,7 +116,7 @@ final class StreamReader {
     boolean offerEntries(byte[] message, long afterSeq, long lastSeq) {
         // A page of several entries stays whole: splitting it would multiply the writes of the busiest documents.
         boolean isLargeEntry = lastSeq == afterSeq + 1 && needsParts(message);
-        if (cursor != afterSeq || lagging || isLargeEntry || !isWritable()) {
+        if (cursor != afterSeq || lagging || mask != null || isLargeEntry || !isWritable()) {
             return false;
         }
         cursor = lastSeq;
@@ -134,6 +158,7 @@ final class StreamReader {
         setLagging(false);
         releaseSnapshot();
         releaseTransfer();
+        releaseMask();
     }
 
     /** A lagging reader is always waiting for exactly one of these: its socket, a fetch or its next turn. */
@@ -144,6 +169,16 @@ final class StreamReader {
             if (sentBytes >= MAX_BYTES_PER_TURN) {
                 scheduleTurn();
                 break;
+            }
+            if (snapshot == null && mask != null && mask.isScanning()) {
+                EntryCache.Page page = stream.readPage(mask.getLastSeq());
+                if (page == null) {
+                    stream.fetchEntries(this);
+                    break;
+                }
+                scanPage(mask, page);
+                sentBytes += page.message().length * MASKING_COST_FACTOR;
+                continue;
             }
             byte[] message = readNextMessage();
             if (closed) {
@@ -160,12 +195,27 @@ final class StreamReader {
             // The heartbeat states the current interval, which the reader may have missed.
             sendTogether(prefix, message, isBehind() ? EMPTY : encodeHeartbeat());
             prefix = EMPTY;
-            sentBytes += message.length;
+            sentBytes +=
+                    mask == null ? message.length : Math.min(message.length, MAX_BYTES_PER_TURN) * MASKING_COST_FACTOR;
         }
-        if (prefix.length > 0) {
+        if (prefix.length > 0 && !closed) {
             sendTogether(prefix, EMPTY, isBehind() ? EMPTY : encodeHeartbeat());
         }
         setLagging(isBehind());
+    }
+
+    /** Fails the session if the mask outgrows its user's share of memory. */
+    private void scanPage(EntryMask activeMask, EntryCache.Page page) {
+        activeMask.scanPage(page);
+        while (!closed && activeMask.estimateBytes() / MASK_RESERVATION_BYTES > maskReservations.size()) {
+            var key = new Object();
+            if (stream.getReservations().tryAddHolder(key, MASK_RESERVATION_BYTES, session)) {
+                maskReservations.add(key);
+            }
+        }
+        if (!activeMask.isScanning() && activeMask.getLastSeq() == cursor) {
+            releaseMask();
+        }
     }
 
     private byte[] encodeHeartbeat() {
@@ -195,6 +245,12 @@ final class StreamReader {
             EntryCache.Page page = stream.readFlushedPage(cursor);
             if (page == null) {
                 return null;
+            }
+            if (mask != null) {
+                page = mask.maskPage(page);
+                if (page.lastSeq() >= mask.getLastSeq()) {
+                    releaseMask();
+                }
             }
             if (!needsParts(page.message())) {
                 advanceCursor(page.lastSeq());
@@ -267,6 +323,12 @@ final class StreamReader {
             stream.getReservations().removeHolder(snapshot, session);
             snapshot = null;
         }
+    }
+
+    private void releaseMask() {
+        mask = null;
+        maskReservations.forEach(key -> stream.getReservations().removeHolder(key, session));
+        maskReservations.clear();
     }
 
     private void releaseTransfer() {

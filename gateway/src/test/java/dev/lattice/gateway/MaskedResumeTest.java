@@ -1,0 +1,220 @@
+package dev.lattice.gateway;
+
+import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.PartialDownload;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A user without the history permission has left at version 1, and returns. */
+class MaskedResumeTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final String firstToken = createToken(Role.VIEWER, false);
+    private final FakeConnection first = fixture.open(firstToken);
+    private final ServerMessage.Opened opened = first.received.getLast(ServerMessage.Opened.class);
+
+    @BeforeEach
+    void closeDocument() {
+        first.disconnect();
+        fixture.runMillis(6_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"VIEWER, true", "VIEWER, false", "EDITOR, true", "EDITOR, false"})
+    void getsPlaceholdersForTextThatWasDeletedBeforeItsToken(Role role, boolean acceptsSnapshot) {
+        storeEdit("bob", Delta.insertAt(0, "a secret\n\uD83D\uDE00 word "));
+        storeEdit("bob", Delta.deleteAt(2, 10));
+
+        FakeConnection resumed = resume(createToken(role, false), acceptsSnapshot);
+
+        assertThat(readDeltas(resumed))
+                .containsExactly(Delta.insertAt(0, "a ******\n\uD83D\uDFB6*word "), Delta.deleteAt(2, 10));
+    }
+
+    @Test
+    void getsTextThatWasDeletedAfterItsTokenWasIssued() {
+        storeEdit("bob", Delta.insertAt(0, "secret"));
+        String token = createToken(Role.EDITOR, false);
+        storeEdit("bob", Delta.deleteAt(0, 6));
+
+        assertThat(readFirstText(resume(token, false))).isEqualTo("secret");
+    }
+
+    /** Every inserted character and link is unique, so the final content shows which of them the reader may see. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void getsExactlyTheCharactersAndLinksThatRemain(int seed) {
+        var random = new Random(seed);
+        Document stored = fixture.store.getLog(DOCUMENT).content;
+        List<Delta> edits = new ArrayList<>();
+        int caret = 0;
+        for (int editIndex = 0; editIndex < 6_000; editIndex++) {
+            int length = stored.getText().length() - 1;
+            caret = random.nextInt(3) == 0 ? random.nextInt(length + 1) : Math.min(caret, length);
+            int rangeLength = Math.min(length - caret, 1 + random.nextInt(8));
+            Attributes link = Attributes.of("link", "https://example.com/" + editIndex);
+            int kind = rangeLength == 0 ? 0 : random.nextInt(8);
+            String text = "" + (char) (0x4E00 + 2 * editIndex) + (char) (0x4E01 + 2 * editIndex);
+            Delta edit = switch (kind) {
+                case 0, 1, 2, 3 -> Delta.insertAt(caret, text);
+                case 4 -> Delta.insertAt(caret, text, link);
+                case 5 -> Delta.deleteAt(caret, rangeLength);
+                default ->
+                    Delta.builder()
+                            .retain(caret)
+                            .retain(rangeLength, kind == 6 ? link : Attributes.of("link", null))
+                            .build();
+            };
+            caret += edit.getInsertedLength();
+            edits.add(edit);
+            fixture.store.append(
+                    DOCUMENT, new Entry("user" + editIndex / 7 % 3, "client", 1, 1, DeltaCodec.encode(edit)));
+        }
+
+        FakeConnection resumed = resume(createToken(Role.EDITOR, false), false);
+        fixture.runMillis(1_000);
+
+        List<Delta> received = readDeltas(resumed);
+        assertThat(received.stream().map(Delta::getLengthChange).toList())
+                .isEqualTo(edits.stream().map(Delta::getLengthChange).toList());
+        Delta content = received.stream().reduce(Delta.insertAt(0, "hello\n"), Delta::compose);
+        assertThat(content).isEqualTo(edits.stream().reduce(Delta.insertAt(0, "hello\n"), Delta::compose));
+        Set<String> expectedValues = collectValues(List.of(content));
+        expectedValues.addAll(List.of("*", "https://deleted.invalid/"));
+        assertThat(expectedValues).containsAll(collectValues(received));
+    }
+
+    private static Set<String> collectValues(List<Delta> deltas) {
+        Set<String> values = new HashSet<>();
+        deltas.stream().flatMap(delta -> delta.getComponents().stream()).forEach(component -> {
+            component.text().chars().forEach(unit -> values.add(Character.toString(unit)));
+            if (component.attributes().toMap().get("link") instanceof String link) {
+                values.add(link);
+            }
+        });
+        return values;
+    }
+
+    @Test
+    void tokenWithoutIssueTimeCoversOnlyRecentEntries() {
+        typeAndDelete("bob");
+        String token =
+                fixture.createToken(new Grant("vera", "Vera", DOCUMENT, Role.VIEWER, false, Long.MAX_VALUE, 0, 0));
+
+        assertThat(readFirstText(resume(token, true))).isEqualTo("secret");
+        fixture.runMillis(10_000);
+        assertThat(readFirstText(resume(token, true))).isEqualTo("******");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"VIEWER", "EDITOR"})
+    void cannotDownloadVersionWithDeletedText(Role role) {
+        typeAndDelete("bob");
+        var resumed = new FakeConnection(fixture.core, DOCUMENT, 0);
+        var download = new PartialDownload(2, 100, 1, opened.generation(), opened.resumeToken());
+
+        resumed.sendToGateway(new ClientMessage.Open(
+                1,
+                createToken(role, false),
+                "client",
+                0,
+                0,
+                new byte[0],
+                false,
+                2,
+                1,
+                download,
+                0,
+                GatewayChoice.UNSTATED));
+        fixture.runMillis(50);
+
+        assertThat(resumed.received.getLast(ServerMessage.Snapshot.class).seq()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EDITOR, false, vera", "VIEWER, true, bob", "VIEWER, false, vera"})
+    void authorsAndHistoryReadersGetDeletedText(Role role, boolean history, String author) {
+        typeAndDelete(author);
+
+        assertThat(readFirstText(resume(createToken(role, history), true))).isEqualTo("secret");
+    }
+
+    @Test
+    void getsEarlierEntriesThatRemoveNothing() {
+        storeEdit("bob", Delta.insertAt(0, "kept"));
+
+        assertThat(readFirstText(resume(createToken(Role.VIEWER, false), true))).isEqualTo("kept");
+    }
+
+    @Test
+    void viewersWithUninterruptedAccessShareOneReadOfEntries() {
+        typeAndDelete("bob");
+        fixture.runMillis(60_000);
+        fixture.first.requests.clear();
+
+        List<FakeConnection> clients = IntStream.range(0, 1_000)
+                .mapToObj(index -> fixture.startOpen(firstToken, opened.generation(), 1, opened.resumeToken(), true))
+                .toList();
+        fixture.runMillis(1_000);
+
+        assertThat(clients).allMatch(client -> readFirstText(client).equals("secret"));
+        assertThat(fixture.first.requests).singleElement().isInstanceOf(DocumentRequest.ReadEntries.class);
+    }
+
+    private void typeAndDelete(String author) {
+        storeEdit(author, Delta.insertAt(0, "secret"));
+        storeEdit(author, Delta.deleteAt(0, 6));
+    }
+
+    private void storeEdit(String author, Delta delta) {
+        long timeMillis = fixture.gatewayProcess.getWallClockMillis();
+        fixture.store.append(DOCUMENT, new Entry(author, "client", 1, timeMillis, DeltaCodec.encode(delta)));
+        fixture.runMillis(1_000);
+    }
+
+    private String createToken(Role role, boolean history) {
+        long nowMillis = fixture.gatewayProcess.getWallClockMillis();
+        return fixture.createToken(
+                new Grant("vera", "Vera", DOCUMENT, role, history, nowMillis + 3_600_000, nowMillis, 0));
+    }
+
+    private FakeConnection resume(String token, boolean acceptsSnapshot) {
+        FakeConnection resumed =
+                fixture.startOpen(token, opened.generation(), 1, opened.resumeToken(), acceptsSnapshot);
+        fixture.runMillis(50);
+        return resumed;
+    }
+
+    private static String readFirstText(FakeConnection connection) {
+        return readDeltas(connection).get(0).getInsertedText();
+    }
+
+    private static List<Delta> readDeltas(FakeConnection connection) {
+        return connection.received.entries.stream()
+                .map(entry ->
+                        DeltaCodec.decode(Entry.readFrom(new ByteReader(entry)).delta()))
+                .toList();
+    }
+}
