@@ -54,18 +54,35 @@ Fourteen of the 17 are fixed, all in the detector. `returning-text.test.ts` has 
 
 Not chosen: giving a choice the IDs of its wording. The owner knows those only while it knows the disputes, so a replay would give other IDs, and the SDK has no addresses for a wording. Failed: for 101968, disputing the words beside a reverted deletion did not mark that seed.
 
-The ended faults and the links to kept copies are not in a checkpoint, so those two rules lapse if the window is reopened between the two edits.
-
 Of 6,000 Java schedules, the conflicts without a fault went from 921 of 4,131 to 945 of 4,153.
 
-Still open:
+## The remaining misses
 
-| Seeds | Miss |
+Five seeds of this search and seven of [the detector's nine](declared-edits.md#the-rule) were left. Five of the twelve were the detector's fault:
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 4957, 10084900, 10130061 | A dismissal or a rewrite ended a fault, and an undo or a restore then brought back the older context | `EndedFaults`: returning text regains the faults of its source version. It replaces the rule for 101968 |
+| 202513 | The unseen newline began a line, so its hunk touched nothing | A triple with a newline is written only if the screen has it without the unseen text. That replaces the search among the collisions |
+| 20121215 | A composed edit was declared on a screen in which an unseen key had split a digit group | The same test for the words of a composed edit |
+
+In the other seven, an oracle asked for more than the guarantee:
+
+| Seeds | Correction of the oracle |
 |---|---|
-| 103613 | The oracle is wrong. The word is the typist's key in the text that it had seen. The oracle removes unseen letters from that screen, but not unseen spaces, which have no identity |
-| 100008 | A restore and a redo insert the same text, and only one copy is marked. A freeze still fails |
-| 109027 | Two typists leave a double space |
-| 4957 | A restore of a dismissed version with a double space |
-| 202513 | The undo of a pasted line leaves the newline that another user added after it |
+| 10092468, 10104232, 20026324, 20113596 | One new character that is pasted, or undone and redone before it is sent, is a key: its entry and declaration are those of one |
+| 103613, 109027 | The SDK's oracle hid a typist's unseen letters, but not its unseen spaces. It now follows arrivals by index, as the Java oracle does |
+| 100008 | One marked copy covers a duplicate, as in the Java oracle. The unmarked one was in a restored version |
 
-Of [the detector's nine](declared-edits.md#the-rule), 20011181 and 20076361 are fixed.
+**Failed: state that is only in the window.** The first rule for 101968 kept ended faults out of the checkpoint. A new owner then gave other conflict IDs, which 4 of the simulator's fixed seeds showed. Checkpoints now have them.
+
+**A search with a failover after every third entry** found three more in 40,000: a rival whose `seenSeq` precedes the window seemed to have seen all of its base. Such a rival now writes nothing.
+
+## False marks of two typists
+
+| Case | Cause | Rule |
+|---|---|---|
+| "Dead keys" | Not the dead keys. The first word, `le`, ended before the other's key was displayed, so its space created no word on its screen | A key writes a word of its own run that is on its screen |
+| A round trip of 1.4 s or more | Keys that had been logged 2 s earlier counted as missed while offline | They do not if the author's screen has earlier keys from that caret. A fault that only late keys cause ends with the next key |
+
+Failed: letting any three keys end the fault of a space. That also ended the mark of words that another user's Enter had moved to a new line.

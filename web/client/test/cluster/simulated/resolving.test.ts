@@ -112,6 +112,28 @@ it("a choice made offline hides the conflict, and its undo shows it again", asyn
   expect(describeConflicts(scenario.alice)).toMatchObject([{ text: CONFLICT.text }]);
 });
 
+it.for<[string, string[], string[]]>([
+  ["before the choice", ["carol failover", "alice choose 500"], []],
+  ["before the undo", ["alice choose 500", "carol failover"], []],
+  ["before the redo", ["alice choose 500"], ["carol failover"]],
+])("with a failover %s, an undo brings back the wordings, and a redo ends the conflict", async ([, first, second]) => {
+  const scenario = await openAmountConflict();
+  // A replay that the undo causes then starts after the edits of the conflict.
+  await scenario.cluster.waitFor(scenario.typeKeys("carol", "Pay 300500 now.\nEnd".length, "x<".repeat(100), 200));
+  await scenario.runSteps([], ...first, "alice undo", ...second);
+  expect(describeConflicts(scenario.alice)).toEqual([CONFLICT]);
+  await scenario.runSteps("alice redo");
+  expect(await scenario.readOutcome()).toEqual({ text: "Pay 500 now.\nEnd\n", marks: [] });
+  await scenario.runSteps("alice undo");
+  expect(describeConflicts(scenario.alice)).toEqual([CONFLICT]);
+});
+
+it("a redo ends the conflict before the wordings are back", async () => {
+  const scenario = await openAmountConflict();
+  await scenario.runSteps("alice choose 500", ["alice undo", "alice disconnect"], "alice redo", "alice reconnect");
+  expect(await scenario.readOutcome()).toEqual({ text: "Pay 500 now.\nEnd\n", marks: [] });
+});
+
 it("a script resolves a conflict as soon as it is listed", async () => {
   const scenario = await Scenario.open("Pay 250 now.\n", { latencyMillis: 10 });
   const { alice } = scenario;

@@ -17,6 +17,4 @@ async function typeTwoSentences(roundTripMillis: number): Promise<void> {
 
 const TITLE = "two sentences at one index are no conflict at a round trip of %i ms";
 
-it.for([400, 900])(TITLE, (roundTripMillis) => typeTwoSentences(roundTripMillis));
-
-it.fails.for([1400, 2400])(TITLE, (roundTripMillis) => typeTwoSentences(roundTripMillis));
+it.for([400, 900, 1400, 2400])(TITLE, (roundTripMillis) => typeTwoSentences(roundTripMillis));

@@ -71,11 +71,6 @@ it.for([
   [200, 330],
   [330, 200],
   [500, 90],
-] as const)("dead keys at one index, every %i and %i ms, are no conflict", ([first, second]) =>
-  typeWithDeadKeys(first, second),
-);
-
-it.fails.for([
   [100, 100],
   [90, 500],
 ] as const)("dead keys at one index, every %i and %i ms, are no conflict", ([first, second]) =>

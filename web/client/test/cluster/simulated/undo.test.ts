@@ -182,7 +182,7 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
   await scenario.expectMark(passage);
 });
 
-it.fails.for<[name: string, steps: Steps, passage: string]>([
+it.for<[name: string, steps: Steps, passage: string]>([
   [
     "a key in a copied clause, before the original is deleted",
     [KEY, `bob copy [${EXTENDED}]`, "bob paste []End", UNDO, `bob [${CLAUSE}|]`],
@@ -192,6 +192,11 @@ it.fails.for<[name: string, steps: Steps, passage: string]>([
     "a deletion in a copied clause, before the original is deleted",
     ["alice [not |]", `bob copy [${CLAUSE.replace("not ", "")}]`, "bob paste []End", UNDO, `bob [${CLAUSE}|]`],
     "shall pay",
+  ],
+  [
+    "a key in a copied clause, whose original is deleted under another owner",
+    [KEY, `bob copy [${EXTENDED}]`, "bob paste []End", UNDO, "carol failover", `bob [${CLAUSE}|]`],
+    "2500",
   ],
 ])("the undo of %s, marks the copy", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);

@@ -3,7 +3,7 @@ import type { Range } from "../../../src/delta/hunks.js";
 import type { Conflict, LatticeDocument, SubmitOptions } from "../../../src/types.js";
 import { getDeltaText } from "../fake-log.js";
 import { MemoryStore } from "../memory-store.js";
-import { describeAction, listFragments, type ActionContext, type Fragments } from "./safety-oracle.js";
+import { applyToValues, describeAction, listFragments, type ActionContext, type Fragments } from "./safety-oracle.js";
 import type { Schedule } from "./schedule.js";
 import type { SimulatedLink } from "./simulated-cluster.js";
 
@@ -36,6 +36,8 @@ export class RandomUser {
   #stacks: Record<"undo" | "redo", ExpectedStep[]> = { undo: [], redo: [] };
   /** The entry by which each letter of another client last arrived. */
   readonly #arrivalSeqs = new Map<string, number>();
+  /** The same for each index, because whitespace is no tag. */
+  #arrivalSeqsByIndex: number[] = [];
   #displays: { timeMillis: number; seq: number }[] = [];
   /** The entry that deleted the letter before the caret. */
   #lostNeighborSeq = 0;
@@ -60,7 +62,9 @@ export class RandomUser {
     this.#displays = [{ timeMillis: -Infinity, seq: document.seq }];
     this.caretIndex = 0;
     this.#text = document.getText();
+    this.#arrivalSeqsByIndex = Array.from(this.#text, () => 0);
     document.on("change", ({ delta, seq, source }) => {
+      this.#arrivalSeqsByIndex = applyToValues(this.#arrivalSeqsByIndex, delta, seq);
       if (source !== "remote") Object.assign(this.#stacks, { undo: [], redo: [] });
       // A second copy does not make the first one new, unless it replaces that.
       const remaining = getDeltaText(
@@ -256,8 +260,10 @@ export class RandomUser {
       screenSeq: document.seq,
       isSeen: (letter) => (this.#arrivalSeqs.get(letter) ?? 0) <= context.seenSeq,
       isOld: (letter) => schedule.isOldLetter(letter),
+      arrivalSeqs: this.#arrivalSeqsByIndex,
       ...context,
     });
+    this.#arrivalSeqsByIndex = applyToValues(this.#arrivalSeqsByIndex, delta, 0);
     for (const letter of listInsertedText(delta)) this.#arrivalSeqs.delete(letter);
     schedule.markLettersAsOld(listInsertedText(delta));
     this.#lostNeighborSeq = 0;

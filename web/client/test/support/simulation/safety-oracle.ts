@@ -39,6 +39,8 @@ export interface ActionContext {
   readonly screenSeq: number;
   /** Whether the user has written `letter`, or can have reacted to its arrival. */
   isSeen(letter: string): boolean;
+  /** For each index of the screen, the entry by which another client's character arrived, or 0. */
+  readonly arrivalSeqs?: readonly number[];
   /** Whether `letter` has been in a document or on a screen before. */
   isOld(letter: string): boolean;
   /** The fragments that the returning letters formed when they were deleted. */
@@ -101,12 +103,12 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
   }
   if (isOnlineKey && !context.isBlind) {
     // A typist writes its own word, whatever another one has just put beside it.
-    const [seenBefore, seenAfter] = [before, after].map(({ text }) =>
-      listFragments(
-        text.replace(/\S/g, (letter) => (before.text.includes(letter) && !context.isSeen(letter) ? "" : letter)),
-      ),
-    );
-    writtenKeys.push(...[...seenAfter!.keys()].filter((key) => !seenBefore!.has(key)));
+    const { arrivalSeqs = [] } = context;
+    const listSeenFragments = (text: string, seqs: readonly number[]) =>
+      listFragments(text.replace(/[^\n]/g, (character, index: number) => (seqs[index]! > seenSeq ? "" : character)));
+    const seenBefore = listSeenFragments(before.text, arrivalSeqs);
+    const seenAfter = listSeenFragments(after.text, applyToValues(arrivalSeqs, delta, 0));
+    writtenKeys.push(...[...seenAfter.keys()].filter((key) => !seenBefore.has(key)));
   }
   return {
     seenSeq,
@@ -117,6 +119,18 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     events,
     dismissedLetters: after.text.slice(dismissed.start, dismissed.end),
   };
+}
+
+/** Returns a value for each character after `delta`, from those before it. Its inserts get `insertedValue`. */
+export function applyToValues(values: readonly number[], delta: Delta, insertedValue: number): number[] {
+  let index = 0;
+  const changed = delta.ops.flatMap((op) => {
+    const length = Delta.Op.length(op);
+    if (op.insert !== undefined) return Array<number>(length).fill(insertedValue);
+    index += length;
+    return op.delete === undefined ? values.slice(index - length, index) : [];
+  });
+  return [...changed, ...values.slice(index)];
 }
 
 function listEvents(before: Screen, after: Screen, delta: Delta, context: ActionContext): LetterEvent[] {

@@ -9,6 +9,7 @@ import { SimulatorProcess } from "./simulator-process.js";
 
 /** After this, every copy has every entry and mark, and its user has seen them. */
 const SETTLE_MILLIS = 4000;
+const FAILOVER_MILLIS = 15_000;
 const USERS = ["alice", "bob", "carol"] as const;
 const FORMATS: Record<string, Attributes> = {
   bold: { bold: true },
@@ -74,7 +75,7 @@ export class Scenario {
 
   /**
    * Runs each step and lets it settle. The commands of an array run at one time. A command is a user's name and one of:
-   * `undo`, `redo`, `disconnect`, `reconnect`, `reload`, `keep`, `choose WORDING`, `restore SEQ`, `VERB before[TEXT]after` with
+   * `undo`, `redo`, `disconnect`, `reconnect`, `reload`, `failover`, `keep`, `choose WORDING`, `restore SEQ`, `VERB before[TEXT]after` with
    * `cut`, `copy`, `paste` or a format, or a change as for `parseEdit`.
    */
   async runSteps(...steps: readonly (string | readonly string[])[]): Promise<void> {
@@ -162,6 +163,9 @@ export class Scenario {
       tab.store.crashTab();
       document.close();
       await this.#openTab(user as User, tab.link, tab.store.openTab());
+    } else if (command === "failover") {
+      this.cluster.killOwner();
+      await this.cluster.advanceTime(FAILOVER_MILLIS);
     } else if (command === "keep") {
       expect(document.getConflicts()).not.toEqual([]);
       document.keepConflicts(document.getConflicts().map(({ id }) => id));

@@ -227,7 +227,14 @@ export class Schedule {
       );
       const faults = conflicts === undefined ? [] : oracle.listFaults(screen);
       const covers = (range: { start: number; end: number }, fault: Fault) => coversFault(screen.text, range, fault);
-      const unmarked = faults.filter((fault) => !conflicts!.some((conflict) => covers(conflict, fault)));
+      const isMarked = (fault: Fault) => conflicts!.some((conflict) => covers(conflict, fault));
+      // A user who removes the marked copy of a duplicate leaves the text once.
+      const isCopyOf = (other: Fault, fault: Fault) =>
+        [other, fault].every(({ reason }) => reason === "duplicate") &&
+        screen.text[other.start] === screen.text[fault.start];
+      const unmarked = faults.filter(
+        (fault) => !faults.some((other) => (other === fault || isCopyOf(other, fault)) && isMarked(other)),
+      );
       const descriptions = unmarked.map(
         ({ reason, start, end }) => `${reason} "${screen.text.slice(start, end)}" at seq=${seq}`,
       );

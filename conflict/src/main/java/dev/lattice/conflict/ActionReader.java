@@ -44,7 +44,9 @@ final class ActionReader {
         RestoreClientId restore =
                 RestoreClientId.parseClientId(logged.clientId()).orElse(null);
         if (restore == null) {
-            return declaration;
+            return declaration.firstReadableSeq() == 0 || declaration.firstReadableSeq() > declaration.getOldestSeq()
+                    ? declaration
+                    : declaration.withFirstReadableSeq(0);
         }
         // The result of a restore on its screen is the restored version.
         byte[] outline = declaration.outline();
@@ -64,7 +66,7 @@ final class ActionReader {
                 outline,
                 false,
                 false,
-                declaration.firstReadableSeq(),
+                declaration.firstReadableSeq() > declaration.getOldestSeq() ? declaration.firstReadableSeq() : 0,
                 References.fromSources(sources));
     }
 
@@ -217,11 +219,14 @@ final class ActionReader {
         edit.isTyping = references.sources().isEmpty() && isTyping(action, hunks);
         if (edit.isTyping) {
             Edit previous = edit.previousOwnEdit;
-            boolean isInRun = previous != null
+            boolean followsKey = previous != null
                     && previous.isTyping
-                    && previous.action != null
-                    && previous.action.seenSeq() == action.seenSeq()
                     && previous.hunks.get(0).findNextKey() != null;
+            edit.firstKeySeq = previous != null && followsKey ? previous.firstKeySeq : edit.seq;
+            boolean isInRun = followsKey
+                    && previous != null
+                    && previous.action != null
+                    && previous.action.seenSeq() == action.seenSeq();
             edit.runNeighbors = previous != null && isInRun
                     ? previous.runNeighbors
                     : window.selectSeen(hunks.get(0).neighbors, edit, action.seenSeq());

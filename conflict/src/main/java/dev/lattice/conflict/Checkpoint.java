@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The disputes of version {@code seq}, by address, so that they outlast a window.
@@ -22,30 +23,51 @@ import java.util.TreeSet;
 record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredWordings> wordings) {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_DELETED_RUN_COUNT = 1000;
+    private static final int MAX_DORMANT_RUN_COUNT = 1000;
+
+    /** The map that has a run. */
+    enum Kind {
+        OPEN,
+        ENDED,
+        STALE_ORIGINAL,
+        STALE_COPY
+    }
 
     /** The label offset of {@code dispute} is the label of the first character. */
-    record Run(long seq, int index, int length, Dispute dispute) {}
+    record Run(Kind kind, long seq, int index, int length, Dispute dispute) {}
 
     static Checkpoint createEmpty(long seq) {
         return new Checkpoint(seq, 0, List.of(), Map.of());
     }
 
-    /** Keeps the disputes of the text that was deleted last, and none from before {@code oldestSeq}. */
-    Checkpoint limitDeletedRuns(long oldestSeq) {
-        List<Run> sorted = new ArrayList<>(runs);
+    /** Keeps the disputes of the text that was deleted last, the newest runs of the other kinds, and none from before {@code oldestSeq}. */
+    Checkpoint limitRuns(long oldestSeq) {
+        List<Run> sorted = new ArrayList<>(
+                runs.stream().filter(run -> run.kind == Kind.OPEN).toList());
         sorted.sort(Comparator.comparingLong(Run::seq).reversed().thenComparingInt(Run::index));
-        long presentCount = runs.stream().filter(run -> run.seq == seq).count();
+        long presentCount = sorted.stream().filter(run -> run.seq == seq).count();
         int count = (int) Math.min(sorted.size(), presentCount + MAX_DELETED_RUN_COUNT);
         while (count > presentCount && sorted.get(count - 1).seq < oldestSeq) {
             count--;
         }
         long newForgottenSeq =
                 count == sorted.size() ? forgottenSeq : Math.max(forgottenSeq, sorted.get(count).seq + 1);
-        return new Checkpoint(seq, newForgottenSeq, List.copyOf(sorted.subList(0, count)), wordings);
+        Stream<Run> dormantRuns = runs.stream()
+                .filter(run -> run.kind != Kind.OPEN && run.dispute.seq() >= oldestSeq)
+                .sorted(Comparator.comparing((Run run) -> run.kind == Kind.ENDED)
+                        .thenComparingLong(run -> -run.dispute.seq()))
+                .limit(MAX_DORMANT_RUN_COUNT);
+        return new Checkpoint(
+                seq,
+                newForgottenSeq,
+                Stream.concat(sorted.stream().limit(count), dormantRuns).toList(),
+                wordings);
     }
 
+    /** Returns whether a later entry can move, end or open a conflict without naming this version or an earlier one. */
     boolean hasPresentRun() {
-        return runs.stream().anyMatch(run -> run.seq == seq);
+        return runs.stream()
+                .anyMatch(run -> run.seq == seq && (run.kind == Kind.OPEN || run.kind == Kind.STALE_ORIGINAL));
     }
 
     byte[] encode() {
@@ -70,12 +92,13 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
                         .writeVarint(party.screenIndex() + 1L));
         writer.writeList(
                 runs,
-                (output, run) -> output.writeVarint(seq - run.seq)
+                (output, run) -> output.writeByte(run.kind.ordinal())
+                        .writeVarint(seq - run.seq)
                         .writeVarint(run.index)
                         .writeVarint(run.length)
                         .writeVarint(seq - run.dispute.firstSeq())
                         .writeVarint(seq - run.dispute.seq())
-                        .writeVarint(run.dispute.labelOffset())
+                        .writeVarint(run.kind == Kind.OPEN ? run.dispute.labelOffset() : 0)
                         .writeByte(run.dispute.faults())
                         .writeBoolean(run.dispute.isSeparator())
                         .writeList(
@@ -103,6 +126,7 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
                 fields.readVarint(),
                 fields.readVarint32() - 1));
         List<Run> runs = reader.readList(fields -> new Run(
+                Kind.values()[fields.readByte()],
                 seq - fields.readVarint(),
                 fields.readVarint32(),
                 fields.readVarint32(),
@@ -122,6 +146,7 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
 
     private static void writeWordings(ByteWriter writer, StoredWordings stored) {
         writer.writeVarint(stored.length()).writeInt32(stored.checksum()).writeBoolean(stored.isExact());
+        writer.writeList(stored.hunkKeys(), ByteWriter::writeVarint);
         writer.writeList(
                 stored.wordings(),
                 (output, wording) -> output.writeString(wording.user())
@@ -134,6 +159,7 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
                 reader.readVarint32(),
                 reader.readInt32(),
                 reader.readBoolean(),
+                reader.readList(ByteReader::readVarint),
                 reader.readList(fields -> new Wording(
                         fields.readString(), fields.readBytes(), Set.copyOf(fields.readList(ByteReader::readString)))));
     }

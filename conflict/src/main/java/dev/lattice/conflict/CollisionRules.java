@@ -69,9 +69,7 @@ final class CollisionRules {
                 adjacentRivals.add(collision);
             }
         }
-        if (!hunk.removed.isEmpty() && hunk.action.screenSeq() < hunk.getEdit().foreignSeq) {
-            disputes.restoreFaults(hunk.removed, hunk.action);
-        }
+
         if (losesOwnText) {
             disputes.addDispute(hunk.inserted, LOST_CHANGE, false, allParties);
         }

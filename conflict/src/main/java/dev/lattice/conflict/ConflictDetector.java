@@ -70,7 +70,7 @@ public final class ConflictDetector {
         return restore(log, checkpoint, 0);
     }
 
-    /** Like {@link #restore(EditLog, byte[])}, but skips the entries through {@code seq} if no conflict is open. */
+    /** Like {@link #restore(EditLog, byte[])}, but skips the entries through {@code seq} unless it {@link #needsEveryEntry}. */
     public static ConflictDetector restore(EditLog log, byte[] checkpoint, long seq) {
         Checkpoint decoded = Checkpoint.decode(checkpoint);
         long startSeq = decoded.hasPresentRun() ? decoded.seq() : Math.max(seq, decoded.seq());
@@ -96,13 +96,8 @@ public final class ConflictDetector {
             extendWindow(log, oldestSeq);
             for (LoggedEdit edit : batch) {
                 resolveConcurrentSources(log, edit);
-                if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH
-                        && ActionReader.getDeclaration(edit).isOpaque()) {
-                    // It may bring back disputed text that was deleted before the window.
-                    extendWindow(
-                            log,
-                            store.findOldestDeletionSeq(
-                                    edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT)));
+                if (hasDisputes() && ActionReader.getDeclaration(edit).isOpaque()) {
+                    resolveUndeclaredMoves(log, edit);
                 }
                 checker.applyEdit(edit, Mode.CHECK);
                 if (!edit.originals().isEmpty()) {
@@ -150,6 +145,15 @@ public final class ConflictDetector {
             afterSeq = oldestSeq;
             minSeq = Math.max(minSeq, edit.seq() - MAX_INDIRECT_REPLAY_COUNT);
         }
+    }
+
+    /** {@code edit} may bring back disputed text that was deleted before the window, or delete some that was copied before it. */
+    private void resolveUndeclaredMoves(EditLog log, LoggedEdit edit) {
+        long minSeq = edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT);
+        if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH) {
+            extendWindow(log, store.findOldestDeletionSeq(minSeq));
+        }
+        extendWindow(log, Math.max(Math.max(1, minSeq), checker.moves.findOldestCopySeq(edit.delta())));
     }
 
     /** The window at least doubles, so all replays together cost at most twice the last one. */
@@ -222,12 +226,12 @@ public final class ConflictDetector {
         return repair;
     }
 
-    /** Returns whether a conflict is open. */
-    public boolean hasConflicts() {
-        return !store.listPassages().isEmpty();
+    /** Returns whether a conflict is open, or a deletion can open one. Otherwise only a concurrent edit or one with references can. */
+    public boolean needsEveryEntry() {
+        return !checker.disputes.staleCopies.isEmpty() || !store.listPassages().isEmpty();
     }
 
-    /** Returns whether any character is disputed, present or not. If none is, {@link #create} can replace a checkpoint. */
+    /** Returns whether any character, present or not, is disputed or can become so again. If none is, {@link #create} can replace a checkpoint. */
     public boolean hasDisputes() {
         return store.hasDisputes();
     }
@@ -237,13 +241,13 @@ public final class ConflictDetector {
         return checker.disputes.getRevision();
     }
 
-    /** Returns the disputes of version {@link #getSeq}: up to 3,000 runs of about 30 bytes, and up to 1 MiB of wordings. */
+    /** Returns the disputes of version {@link #getSeq}: up to 4,000 runs of about 30 bytes, and up to 1 MiB of wordings. */
     public byte[] exportCheckpoint() {
         return createCheckpoint().encode();
     }
 
     private Checkpoint createCheckpoint() {
-        return store.createCheckpoint(checker.forgottenSeq).limitDeletedRuns(getSeq() - maxReplayCount);
+        return store.createCheckpoint(checker.forgottenSeq).limitRuns(getSeq() - maxReplayCount);
     }
 
     /** Returns the work so far, in units of about 100 ns. */

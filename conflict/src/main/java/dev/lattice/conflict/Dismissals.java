@@ -33,6 +33,9 @@ final class Dismissals {
         if (isChecked && !disputes.isEmpty()) {
             applyImpliedDismissals(declared);
         }
+        if (dismissals.isEmpty()) {
+            redoChoice(action);
+        }
         List<Passage> passages = null;
         long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
         for (Dismissal dismissal : dismissals) {
@@ -57,12 +60,32 @@ final class Dismissals {
             }
             long marksSeq = Math.min(dismissal.marksSeq(), window.getHeadSeq() - 1);
             window.work.addUnits(ids.getRunCount());
-            disputes.removeDisputes(ids.subtract(action.removed()), dispute -> dispute.seq() <= marksSeq);
+            disputes.removeDisputes(ids.subtract(action.removed()), marksSeq, dispute -> dispute.seq() <= marksSeq);
             if (dismissals.size() == 1) {
                 action.edit().dismissed = declared.screen()
                         .slice(range.index(), range.index() + range.length())
                         .subtract(action.removed());
             }
+        }
+    }
+
+    /** An edit that exactly reverts its client's undo of a choice is that choice again, even if the client has no wordings. */
+    private void redoChoice(Action action) {
+        Edit edit = action.edit();
+        Removal removal = action.removed().isEmpty()
+                ? null
+                : window.removals.get(action.removed().getFirstId());
+        Edit undo = removal == null ? null : removal.earlierReturnEdit();
+        Edit choice = undo == null ? null : undo.undoneChoice;
+        if (undo != null
+                && choice != null
+                && undo.client == edit.client
+                && undo.action != null
+                && undo.inserted.equals(action.removed())
+                && undo.action.removed().equals(edit.inserted)) {
+            edit.conflictId = choice.conflictId;
+            edit.dismissed = choice.dismissed;
+            disputes.removeDisputes(choice.dismissed, window.getHeadSeq(), dispute -> dispute.seq() <= undo.seq);
         }
     }
 
@@ -110,6 +133,7 @@ final class Dismissals {
         RestoreClientId.parseClientId(action.edit().client.clientId()).ifPresent(restore -> {
             disputes.removeDisputes(
                     window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE),
+                    window.getHeadSeq(),
                     dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq());
             declared.hunks().forEach(hunk -> reopenPassage(hunk.inserted, restore.seq()));
         });
@@ -138,7 +162,8 @@ final class Dismissals {
                         ? -1
                         : findFaultlessEnd(runs.get(next - 1).getEnd(), 1);
                 if (seriesEnd >= 0) {
-                    disputes.removeDisputes(window.getHead().slice(seriesStart, seriesEnd), dispute -> true);
+                    disputes.removeDisputes(
+                            window.getHead().slice(seriesStart, seriesEnd), window.getHeadSeq(), dispute -> true);
                 }
             }
             checkedEnd = change.isFormat() ? checkedEnd : end;

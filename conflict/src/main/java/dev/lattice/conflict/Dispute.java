@@ -23,6 +23,9 @@ record Dispute(long firstSeq, long seq, long labelOffset, int faults, boolean is
     /** Nobody wrote the character's word. */
     static final int UNWRITTEN_WORD = 4;
 
+    /** Like {@link #UNWRITTEN_TRIPLE}, but only because neither of two typists had the keys of the other on screen yet. */
+    static final int LATE_TRIPLE = 8;
+
     /** Returns whether edits after version {@code versionSeq} caused it. A stored mark names no edit, and may be about older text. */
     boolean isCausedAfter(long versionSeq) {
         return firstSeq > versionSeq && (parties.isEmpty() || parties.stream().anyMatch(party -> party.editSeq() > 0));

@@ -1,5 +1,6 @@
 package dev.lattice.conflict;
 
+import dev.lattice.conflict.Checkpoint.Kind;
 import dev.lattice.conflict.Checkpoint.Run;
 import dev.lattice.conflict.OpenConflict.Wording;
 import dev.lattice.conflict.Passages.DisputedRun;
@@ -19,8 +20,8 @@ final class DisputeStore {
     /** Beyond this, a checkpoint has one run for each conflict. */
     private static final int MAX_PRESENT_RUN_COUNT = 2000;
 
-    /** The ended marks of earlier releases whose wordings an undo brings back. */
-    private static final int MAX_ENDED_MARK_COUNT = 50;
+    /** The ended conflicts whose wordings an undo brings back. */
+    private static final int MAX_ENDED_CONFLICT_COUNT = 50;
 
     private final Window window;
     private final Disputes disputes;
@@ -28,7 +29,10 @@ final class DisputeStore {
     private final Wordings wordingReader;
     private final Map<Long, StoredWordings> storedWordings;
 
-    /** Disputes of text that was deleted before the window. */
+    /** Those of the last checkpoint and of later marks: the open conflicts, and then the ended ones from the latest. */
+    private Map<Long, StoredWordings> checkpointWordings;
+
+    /** The runs whose address precedes the window. */
     private final List<Run> oldRuns = new ArrayList<>();
 
     private List<Passage> passages = List.of();
@@ -42,6 +46,7 @@ final class DisputeStore {
         locator = new DisputeLocator(window, disputes);
         wordingReader = new Wordings(window, disputes);
         storedWordings = new LinkedHashMap<>(checkpoint.wordings());
+        checkpointWordings = checkpoint.wordings();
         for (Run run : checkpoint.runs()) {
             if (run.seq() < window.baseSeq) {
                 oldRuns.add(run);
@@ -49,7 +54,7 @@ final class DisputeStore {
             }
             int[] offset = {0};
             IdList ids = window.getVersion(run.seq()).slice(run.index(), run.index() + run.length());
-            disputes.runs.updateRuns(ids, (startId, endId, old) -> {
+            getRuns(run.kind()).updateRuns(ids, (startId, endId, old) -> {
                 Dispute dispute = run.dispute().moveRun(offset[0], startId);
                 offset[0] += (int) (endId - startId);
                 return old == null || old.seq() < dispute.seq() ? dispute : old;
@@ -57,13 +62,26 @@ final class DisputeStore {
         }
     }
 
+    private IdMap<Dispute> getRuns(Kind kind) {
+        return switch (kind) {
+            case OPEN -> disputes.runs;
+            case ENDED -> disputes.endedFaults.runs;
+            case STALE_ORIGINAL -> disputes.staleCopies.originals;
+            case STALE_COPY -> disputes.staleCopies.copies;
+        };
+    }
+
     boolean hasDisputes() {
-        return !disputes.isEmpty() || !oldRuns.isEmpty();
+        return !disputes.isEmpty()
+                || !oldRuns.isEmpty()
+                || disputes.endedFaults.runs.getRunCount() > 0
+                || !disputes.staleCopies.isEmpty();
     }
 
     /** Returns the earliest version from {@code minSeq} on that precedes a deletion of disputed text, or else the window's base. */
     long findOldestDeletionSeq(long minSeq) {
         return oldRuns.stream()
+                .filter(run -> run.kind() == Kind.OPEN)
                 .mapToLong(Run::seq)
                 .filter(seq -> seq >= minSeq)
                 .min()
@@ -89,7 +107,7 @@ final class DisputeStore {
         List<OpenConflict> conflicts = new ArrayList<>();
         long remainingBytes = MAX_WORDING_BYTES;
         for (Passage passage : listPassages()) {
-            StoredWordings stored = findStoredWordings(passage.id(), passage.start(), passage.end());
+            StoredWordings stored = findStoredWordings(passage);
             List<Wording> wordings = stored != null
                     ? stored.wordings()
                     : remainingBytes > 0 ? wordingReader.listWordings(passage) : List.of();
@@ -108,9 +126,35 @@ final class DisputeStore {
         return conflicts;
     }
 
-    private @Nullable StoredWordings findStoredWordings(long conflictId, int start, int end) {
-        StoredWordings stored = storedWordings.get(conflictId);
-        return stored != null && stored.matchesPassage(window.content, start, end) ? stored : null;
+    private @Nullable StoredWordings findStoredWordings(Passage passage) {
+        StoredWordings stored = storedWordings.get(passage.id());
+        if (stored != null && stored.matchesPassage(window.content, passage.start(), passage.end())) {
+            return stored;
+        }
+        if (passage.parties().stream().allMatch(party -> party.seenSeq() >= window.baseSeq)) {
+            // The window has every screen.
+            return null;
+        }
+        for (Map.Entry<Long, StoredWordings> entry : storedWordings.entrySet()) {
+            stored = entry.getValue();
+            if (stored.length() == passage.end() - passage.start()
+                    && isSameConflict(passage, entry.getKey(), stored)
+                    && stored.matchesPassage(window.content, passage.start(), passage.end())) {
+                return stored;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether {@code passage} has a hunk of the conflict with that ID, or a label of the mark with that ID. */
+    private boolean isSameConflict(Passage passage, long conflictId, StoredWordings stored) {
+        if (!stored.hunkKeys().isEmpty()) {
+            return passage.parties().stream()
+                    .anyMatch(party -> stored.hunkKeys().contains(party.getHunkKey()));
+        }
+        return Passages.listRuns(disputes, window.getHead(), passage.start(), passage.end()).stream()
+                .anyMatch(run ->
+                        run.startId() + run.dispute().labelOffset() - (run.index() - passage.start()) == conflictId);
     }
 
     /** Disputes {@code [start, end)} of version {@code seq} of the window, whose wordings apply to {@code mark} in {@code content}. */
@@ -130,7 +174,8 @@ final class DisputeStore {
             List<Wording> wordings = mark.wordings().stream()
                     .map(wording -> new Wording(wording.user(), wording.content(), Set.copyOf(readers)))
                     .toList();
-            storedWordings.put(mark.id(), StoredWordings.create(content, mark.start(), mark.end(), true, wordings));
+            storedWordings.put(
+                    mark.id(), StoredWordings.create(content, mark.start(), mark.end(), true, List.of(), wordings));
         }
     }
 
@@ -162,7 +207,7 @@ final class DisputeStore {
         Passage passage = findPassage(conflictId);
         if (passage != null) {
             IdList ids = window.getHead().slice(passage.outerStart(), passage.outerEnd());
-            disputes.removeDisputes(ids, dispute -> dispute.seq() <= marksSeq);
+            disputes.removeDisputes(ids, Math.min(marksSeq, window.getHeadSeq()), dispute -> dispute.seq() <= marksSeq);
         }
         return passage != null;
     }
@@ -195,8 +240,8 @@ final class DisputeStore {
         List<Run> runs = new ArrayList<>(oldRuns);
         List<DisputedRun> presentRuns = locator.listRuns();
         if (presentRuns.size() <= MAX_PRESENT_RUN_COUNT) {
-            presentRuns.forEach(run -> runs.add(
-                    new Run(seq, run.index(), run.length(), run.dispute().moveRun(run.startId(), 0))));
+            presentRuns.forEach(run -> runs.add(new Run(
+                    Kind.OPEN, seq, run.index(), run.length(), run.dispute().moveRun(run.startId(), 0))));
         } else {
             for (Passage passage : listPassages()) {
                 var dispute = new Dispute(
@@ -206,44 +251,65 @@ final class DisputeStore {
                         Dispute.LOST_CHANGE,
                         false,
                         passage.parties());
-                runs.add(new Run(seq, passage.start(), Math.max(1, passage.end() - passage.start()), dispute));
+                runs.add(new Run(
+                        Kind.OPEN, seq, passage.start(), Math.max(1, passage.end() - passage.start()), dispute));
             }
         }
-        disputes.runs.visitAll((runStartId, runEndId, dispute) -> window.removals.visitRuns(
+        for (Kind kind : Kind.values()) {
+            addRuns(kind, runs);
+        }
+        return new Checkpoint(seq, forgottenSeq, runs, collectWordings());
+    }
+
+    /** Adds the runs of {@code kind}, apart from the present open ones. */
+    private void addRuns(Kind kind, List<Run> runs) {
+        IdMap<Dispute> map = getRuns(kind);
+        map.visitAll((runStartId, runEndId, dispute) -> window.removals.visitRuns(
                 IdList.fromRun(runStartId, (int) (runEndId - runStartId)), (startId, endId, removal) -> {
                     if (dispute != null && removal != null && removal.isAbsent()) {
                         runs.add(new Run(
+                                kind,
                                 removal.seq() - 1,
                                 removal.getIndex(startId),
                                 (int) (endId - startId),
                                 dispute.moveRun(startId, 0)));
                     }
                 }));
-        return new Checkpoint(seq, forgottenSeq, runs, collectWordings());
+        if (kind != Kind.OPEN) {
+            for (DisputedRun run : Passages.listRuns(map, window.getHead(), 0, Integer.MAX_VALUE)) {
+                runs.add(new Run(kind, window.getHeadSeq(), run.index(), run.length(), run.dispute()));
+            }
+        }
     }
 
     private Map<Long, StoredWordings> collectWordings() {
         Map<Long, StoredWordings> wordings = new LinkedHashMap<>();
         long byteCount = 0;
-        for (OpenConflict conflict : listConflicts()) {
-            StoredWordings stored = findStoredWordings(conflict.id(), conflict.start(), conflict.end());
-            if (stored == null && !conflict.wordings().isEmpty()) {
+        List<OpenConflict> conflicts = listConflicts();
+        for (int index = 0; index < conflicts.size(); index++) {
+            Passage passage = passages.get(index);
+            List<Wording> offered = conflicts.get(index).wordings();
+            StoredWordings stored = findStoredWordings(passage);
+            if (stored == null && !offered.isEmpty()) {
                 stored = StoredWordings.create(
-                        window.content, conflict.start(), conflict.end(), false, conflict.wordings());
+                        window.content, passage.start(), passage.end(), false, passage.parties(), offered);
             }
             if (stored != null) {
-                wordings.put(conflict.id(), stored);
+                wordings.put(passage.id(), stored);
                 byteCount += countBytes(stored);
             }
         }
-        int maxCount = wordings.size() + MAX_ENDED_MARK_COUNT;
-        for (Map.Entry<Long, StoredWordings> entry : storedWordings.entrySet()) {
-            if (!wordings.containsKey(entry.getKey())
-                    && wordings.size() < maxCount
-                    && (byteCount += countBytes(entry.getValue())) <= MAX_WORDING_BYTES) {
-                wordings.put(entry.getKey(), entry.getValue());
+        int maxCount = wordings.size() + MAX_ENDED_CONFLICT_COUNT;
+        for (Map<Long, StoredWordings> earlier : List.of(checkpointWordings, storedWordings)) {
+            for (Map.Entry<Long, StoredWordings> entry : earlier.entrySet()) {
+                if (!wordings.containsKey(entry.getKey())
+                        && wordings.size() < maxCount
+                        && (byteCount += countBytes(entry.getValue())) <= MAX_WORDING_BYTES) {
+                    wordings.put(entry.getKey(), entry.getValue());
+                }
             }
         }
+        checkpointWordings = wordings;
         return wordings;
     }
 

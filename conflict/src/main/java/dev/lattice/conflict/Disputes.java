@@ -11,13 +11,12 @@ final class Disputes {
     private static final long LABELS_PER_ENTRY = 100_000_000;
 
     final IdMap<Dispute> runs;
+    final EndedFaults endedFaults;
+    final StaleCopies staleCopies;
     private final Window window;
 
     /** For a character that was copied, the ID of its last copy minus its own. */
     private final IdMap<Long> copyOffsets;
-
-    /** For a character, the faults that an entry last ended, with the {@code seq} of that entry. */
-    private final IdMap<Dispute> endedFaults;
 
     private long labeledSeq;
     private long nextLabel;
@@ -28,7 +27,8 @@ final class Disputes {
         this.revision = revision;
         runs = new IdMap<>(window.work);
         copyOffsets = new IdMap<>(window.work);
-        endedFaults = new IdMap<>(window.work);
+        endedFaults = new EndedFaults(window);
+        staleCopies = new StaleCopies(window);
     }
 
     long getRevision() {
@@ -100,12 +100,14 @@ final class Disputes {
                         Party.mergeParties(old.parties(), added.parties()));
     }
 
-    void removeDisputes(IdList ids, Predicate<Dispute> isRemoved) {
+    /** {@code endSeq} is the first version that needs no mark on {@code ids}. */
+    void removeDisputes(IdList ids, long endSeq, Predicate<Dispute> isRemoved) {
         runs.updateRuns(isEmpty() ? IdList.EMPTY : ids, (startId, endId, dispute) -> {
             if (dispute == null || !isRemoved.test(dispute)) {
                 return dispute;
             }
             revision++;
+            endedFaults.addFaults(startId, endId, dispute, dispute.faults(), endSeq);
             return null;
         });
     }
@@ -115,32 +117,16 @@ final class Disputes {
             Dispute result = dispute != null && isRemoved.test(dispute) ? dispute.withoutFault(fault) : dispute;
             if (dispute != null && result != dispute) {
                 revision++;
-                recordEndedFault(IdList.fromRun(startId, (int) (endId - startId)), dispute, fault);
+                endedFaults.addFaults(startId, endId, dispute, fault, window.getHeadSeq());
             }
             return result;
         });
     }
 
-    private void recordEndedFault(IdList ids, Dispute dispute, int fault) {
-        long seq = window.getHeadSeq();
-        if ((fault & Dispute.LOST_CHANGE) == 0) {
-            endedFaults.updateRuns(ids, (startId, endId, old) -> {
-                int faults = (dispute.faults() & fault) | (old != null && old.seq() == seq ? old.faults() : 0);
-                return new Dispute(dispute.firstSeq(), seq, 0, faults, dispute.isSeparator(), dispute.parties());
-            });
-        }
-    }
-
-    /** Deleted text returns as its screen had it, so it regains the faults that an entry ended which that screen lacked. */
-    void restoreFaults(IdList removed, Action action) {
-        endedFaults.visitRuns(endedFaults.getRunCount() == 0 ? IdList.EMPTY : removed, (startId, endId, ended) -> {
-            if (ended != null
-                    && ended.seq() > action.screenSeq()
-                    && window.getEdit(ended.seq()).client != action.edit().client) {
-                IdList ids = IdList.fromRun(startId, (int) (endId - startId));
-                addDispute(ids, ended.faults(), ended.isSeparator(), ended.parties());
-            }
-        });
+    /** Follows the copies that lack the change of {@code hunk}, and disputes those whose original it deletes. */
+    void checkCopies(Hunk hunk) {
+        staleCopies.disputeOrphans(hunk.removed, this);
+        revision += staleCopies.addChange(hunk, copyOffsets) ? 1 : 0;
     }
 
     /** Notes a copy, which gets the disputes that its original has now if {@code inheritsDisputes}. */

@@ -51,6 +51,9 @@ final class Edit {
     /** Whether it is one key, continues a run of keys, or corrects what its client has just typed. */
     boolean isTyping;
 
+    /** For a key, the first entry of the keys that its client has typed at that caret. */
+    long firstKeySeq;
+
     /** For a key, the neighbors that the first key of its run had seen. They count as seen if an undo and a redo replace them. */
     IdList runNeighbors = IdList.EMPTY;
 
@@ -59,6 +62,10 @@ final class Edit {
 
     /** What its dismissals accept. */
     IdList dismissed = IdList.EMPTY;
+
+    /** The choice whose deleted text it brings back, if there is only one. */
+    @Nullable
+    Edit undoneChoice;
 
     /** The latest declared form, and its hunks. */
     @Nullable

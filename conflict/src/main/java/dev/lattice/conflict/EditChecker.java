@@ -9,6 +9,7 @@ import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.Declaration.Source;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,7 @@ final class EditChecker {
     final Window window;
     final Disputes disputes;
     final Repairs repairs;
+    final UndeclaredMoves moves;
 
     /** For each entry with a source that is older than the window, the oldest such version. */
     final NavigableMap<Long, Long> unresolvedSeqs = new TreeMap<>();
@@ -38,7 +40,7 @@ final class EditChecker {
     long forgottenSeq;
 
     private final ActionReader actions;
-    private final UndeclaredMoves moves;
+
     private final Touches touches;
     private final CollisionRules rules;
     private final Dismissals dismissals;
@@ -59,7 +61,10 @@ final class EditChecker {
 
     long estimateHeapBytes() {
         long entryCount = window.getHeadSeq() - window.baseSeq;
-        return 2000 * entryCount + 100 * touches.getTouchCount() + 200L * disputes.runs.getRunCount() + 4 * textLength;
+        return 2000 * entryCount
+                + 100 * touches.getTouchCount()
+                + 200L * (disputes.runs.getRunCount() + disputes.endedFaults.runs.getRunCount())
+                + 4 * textLength;
     }
 
     /** Applies the next entry. */
@@ -73,14 +78,23 @@ final class EditChecker {
                 : references.dismissals().get(0).conflictId();
         textLength += edit.insertedText.length();
         long readableSeq = ActionReader.limitReadableSeq(declaration.firstReadableSeq(), edit);
-        var identities = declaration.isOpaque() && references.sources().isEmpty()
-                ? new Identities(window, edit, moves.deriveSources(edit, declaration, readableSeq), 0, forgottenSeq)
-                : new Identities(window, edit, references.sources(), readableSeq, forgottenSeq);
+        boolean isUndeclared = declaration.isOpaque() && references.sources().isEmpty();
+        moves.recordDeletions(edit, declaration, readableSeq);
+        List<Repetition> derivedCopies = new ArrayList<>(0);
+        List<Source> sources = isUndeclared ? moves.deriveSources(edit, logged, derivedCopies) : references.sources();
+        var identities = new Identities(window, edit, sources, isUndeclared ? 0 : readableSeq, forgottenSeq);
+        if (identities.undoneChoices.size() == 1) {
+            edit.undoneChoice = identities.undoneChoices.keySet().iterator().next();
+        }
+        if (isUndeclared && mode == Mode.CHECK) {
+            moves.addEarlierCopies(edit, derivedCopies);
+        }
         if (identities.unresolvedSeq != Long.MAX_VALUE) {
             unresolvedSeqs.put(edit.seq, identities.unresolvedSeq);
         }
         window.finishEdit(edit);
-        DeclaredAction action = actions.readAction(edit, raiseSeenSeq(declaration, identities));
+        DeclaredAction action = actions.readAction(edit, raiseSeenSeq(declaration, edit.undoneChoice));
+        derivedCopies.forEach(copy -> disputes.addCopy(copy, true));
         List<Repetition> duplicates = selectDuplicates(identities.repetitions, action, mode);
         for (DeclaredAction original : actions.readOriginals(logged, edit)) {
             if (original.action().edit() == edit) {
@@ -97,12 +111,13 @@ final class EditChecker {
         }
         int reach = checkAction(action, duplicates, mode);
         if (mode == Mode.CHECK) {
+            disputes.endedFaults.restoreFaults(edit, sources, disputes);
             dismissals.removeFaultless(edit.changes, reach);
         }
     }
 
     /** The author of a choice, and of its undo, has seen the entries that caused the conflict, however recent they are. */
-    private static Declaration raiseSeenSeq(Declaration declaration, Identities identities) {
+    private static Declaration raiseSeenSeq(Declaration declaration, @Nullable Edit undoneChoice) {
         References references = declaration.references();
         long seenSeq = 0;
         if (references.dismissals().size() == 1
@@ -110,8 +125,8 @@ final class EditChecker {
                 && references.lostRemovals().isEmpty()) {
             seenSeq = references.dismissals().get(0).marksSeq();
         }
-        for (Edit choice : identities.undoneChoices.size() == 1 ? identities.undoneChoices.keySet() : Set.<Edit>of()) {
-            seenSeq = choice.action == null ? seenSeq : choice.action.seenSeq();
+        if (undoneChoice != null && undoneChoice.action != null) {
+            seenSeq = undoneChoice.action.seenSeq();
         }
         return seenSeq <= declaration.seenSeq()
                 ? declaration
@@ -180,6 +195,9 @@ final class EditChecker {
             if (!isOverBudget) {
                 chosenText.addHunk(hunk, isChecked);
             }
+            if (mode == Mode.CHECK && !isOverBudget) {
+                disputes.checkCopies(hunk);
+            }
             touches.addHunk(hunk, touched);
         }
         return reach;
@@ -212,7 +230,7 @@ final class EditChecker {
         disputes.removeFault(
                 first, LOST_CHANGE, dispute -> dispute.parties().size() > 1 && includesAll(parties, dispute.parties()));
         if (!isOwnCopy) {
-            disputes.removeFault(first, Dispute.UNWRITTEN_TRIPLE | Dispute.UNWRITTEN_WORD, dispute -> true);
+            disputes.removeFault(first, ~LOST_CHANGE, dispute -> true);
             repetitions.forEach(repetition -> disputes.addCopy(repetition, true));
         }
         disputes.addDispute(duplicate.redundant(), LOST_CHANGE, false, parties);

@@ -38,6 +38,11 @@ record Party(Client client, long editSeq, long seenSeq, long readableSeq, int sc
         return merged;
     }
 
+    /** Returns a number that no other hunk of the document has. */
+    long getHunkKey() {
+        return Window.createId(editSeq, screenIndex + 1);
+    }
+
     /** A string caches its hash, so most comparisons read no text. */
     private boolean hasClient(Client other) {
         return client.clientId().hashCode() == other.clientId().hashCode() && client.equals(other);

@@ -37,10 +37,14 @@ final class Passages {
     }
 
     static List<DisputedRun> listRuns(Disputes disputes, IdRope version, int start, int end) {
+        return listRuns(disputes.runs, version, start, end);
+    }
+
+    static List<DisputedRun> listRuns(IdMap<Dispute> disputes, IdRope version, int start, int end) {
         List<DisputedRun> runs = new ArrayList<>();
         int[] index = {Math.max(0, start)};
-        disputes.runs.visitRuns(
-                disputes.isEmpty() ? IdList.EMPTY : version.slice(start, end), (startId, endId, dispute) -> {
+        disputes.visitRuns(
+                disputes.getRunCount() == 0 ? IdList.EMPTY : version.slice(start, end), (startId, endId, dispute) -> {
                     if (dispute != null) {
                         runs.add(new DisputedRun(index[0], (int) (endId - startId), startId, dispute));
                     }

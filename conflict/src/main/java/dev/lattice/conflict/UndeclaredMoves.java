@@ -1,5 +1,7 @@
 package dev.lattice.conflict;
 
+import dev.lattice.conflict.Identities.Repetition;
+import dev.lattice.conflict.Passages.DisputedRun;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.WordBoundaries;
 import dev.lattice.protocol.Declaration;
@@ -7,34 +9,82 @@ import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Derives sources for clients that cannot declare them, so that their cuts, drags, undos and rewrites keep their disputes. An insert is
- * absent text that its user has deleted if it equals one whole deletion. Otherwise only the marked words of a recent deletion return.
+ * Derives sources for clients that cannot declare them, so that their cuts, copies, drags, undos and rewrites keep their disputes. An
+ * insert and a deletion of one user, in either order, are a move if their text is equal. Otherwise only marked words move, between
+ * recent ones. Another user's deletion counts only if it is equal, marked, and readable by the author of the insert.
  */
 final class UndeclaredMoves {
     /** A single character is a keystroke. */
     static final int MIN_LENGTH = 2;
 
     private static final int MAX_RECENT_COUNT = 8;
+    private static final int MAX_EQUAL_COUNT = 1024;
 
     /** Bounds the searches of one edit, in characters. */
     private static final long MAX_SEARCHED_LENGTH = 1 << 22;
 
-    /** {@link Identities} compares the text itself. */
-    private record Key(String user, int length, int textHash) {}
+    /** The text itself is compared before it is used. */
+    private record Key(int length, int textHash) {
+        static Key fromText(String text) {
+            return new Key(text.length(), text.hashCode());
+        }
+    }
 
-    /** {@code address} has the characters {@code ids}, which entry {@code seq} has deleted. */
-    private record Deletion(long seq, Address address, IdList ids) {}
+    /** The characters {@code ids} that {@code edit} has deleted or inserted, at {@code index} of version {@code seq}. */
+    private record Part(Edit edit, long seq, int index, IdList ids) {
+        boolean hasUserOf(Edit other) {
+            return edit.client.user().equals(other.client.user());
+        }
+    }
+
+    /** {@code length} characters that are equal in a deletion and an insert. */
+    private record Match(int deletedOffset, int insertedOffset, int length) {}
+
+    /** Lists the latest parts first. */
+    private static final class PartIndex {
+        private final Map<Key, ArrayDeque<Part>> partsByText = new HashMap<>();
+        private final Map<String, ArrayDeque<Part>> partsByUser = new HashMap<>();
+
+        void addPart(Part part, String text) {
+            addFirst(
+                    partsByText.computeIfAbsent(Key.fromText(text), key -> new ArrayDeque<>(1)), part, MAX_EQUAL_COUNT);
+            addFirst(
+                    partsByUser.computeIfAbsent(part.edit.client.user(), user -> new ArrayDeque<>(1)),
+                    part,
+                    MAX_RECENT_COUNT);
+        }
+
+        Collection<Part> listEqualParts(String text) {
+            return Objects.requireNonNullElse(partsByText.get(Key.fromText(text)), List.of());
+        }
+
+        Collection<Part> listRecentParts(Edit author) {
+            return Objects.requireNonNullElse(partsByUser.get(author.client.user()), List.of());
+        }
+
+        private static void addFirst(ArrayDeque<Part> parts, Part part, int maxCount) {
+            parts.addFirst(part);
+            if (parts.size() > maxCount) {
+                parts.removeLast();
+            }
+        }
+    }
 
     private final Window window;
     private final Disputes disputes;
-    private final Map<Key, Deletion> deletions = new HashMap<>();
-    private final Map<String, ArrayDeque<Deletion>> recentDeletionsByUser = new HashMap<>();
+    private final PartIndex deletions = new PartIndex();
+    private final PartIndex inserts = new PartIndex();
     private long searchedLength;
 
     UndeclaredMoves(Window window, Disputes disputes) {
@@ -42,29 +92,63 @@ final class UndeclaredMoves {
         this.disputes = disputes;
     }
 
-    /** Records the deletions of {@code edit}, which is started and not finished, and returns the sources of its inserts. */
-    List<Source> deriveSources(Edit edit, Declaration declaration, long readableSeq) {
+    /** Records the deletions of {@code edit}, which is started and not finished. */
+    void recordDeletions(Edit edit, Declaration declaration, long readableSeq) {
+        searchedLength = 0;
         recordDeletions(edit, edit.seq - 1, edit.changes, 0);
-        byte[] encodedOutline = declaration.outline();
+        byte[] encodedOutline = declaration.isOpaque() ? declaration.outline() : null;
         Delta outline =
                 encodedOutline == null ? null : ActionReader.decodeOutline(encodedOutline, edit.insertedText.length());
         if (outline != null && outline.getLengthChange() < edit.delta.getLengthChange()) {
             // Another client has deleted a part of the same text first.
             recordDeletions(edit, declaration.screenSeq(), Change.listChanges(outline), readableSeq);
         }
+    }
+
+    private void recordDeletions(Edit edit, long baseSeq, List<Change> changes, long readableSeq) {
+        for (Change change : changes) {
+            IdList ids = change.isFormat() || change.baseLength() < MIN_LENGTH
+                    ? null
+                    : window.resolveAddress(
+                            Address.inVersion(baseSeq, change.index(), change.baseLength()), edit.client);
+            if (ids != null && window.selectHidden(ids, readableSeq).isEmpty()) {
+                deletions.addPart(new Part(edit, baseSeq, change.index(), ids), window.readText(ids, 0));
+            }
+        }
+    }
+
+    /**
+     * Returns the sources of the inserts of {@code edit}, which is started and not finished, and records those that have none.
+     *
+     * @param copies gets the inserts that repeat the cut of another user, who may still paste it too
+     */
+    List<Source> deriveSources(Edit edit, LoggedEdit logged, List<Repetition> copies) {
         List<Source> sources = new ArrayList<>(0);
-        searchedLength = 0;
         for (Change change : edit.changes) {
-            if (change.insertLength() >= MIN_LENGTH) {
-                int offset = change.insertOffset();
-                String text = edit.insertedText.substring(offset, offset + change.insertLength());
-                Deletion deletion = deletions.remove(createKey(edit, text));
-                if (deletion != null && window.selectPresent(deletion.ids).isEmpty()) {
-                    sources.add(new Source(offset, false, deletion.address));
-                } else if (!disputes.isEmpty()) {
-                    recentDeletionsByUser
-                            .getOrDefault(edit.client.user(), new ArrayDeque<>(0))
-                            .forEach(recent -> addMarkedWords(edit, recent, text, offset, sources));
+            if (change.insertLength() < MIN_LENGTH) {
+                continue;
+            }
+            int offset = change.insertOffset();
+            String text = edit.insertedText.substring(offset, offset + change.insertLength());
+            window.work.addUnits(1 + text.length() / 16);
+            Part equal = findEqualDeletion(edit, change, text, getFirstReadableSeq(logged));
+            if (equal != null && equal.hasUserOf(edit)) {
+                sources.add(new Source(offset, false, Address.inVersion(equal.seq, equal.index, text.length())));
+                continue;
+            }
+            int sourceCount = sources.size();
+            for (Part deletion : disputes.isEmpty() ? List.<Part>of() : deletions.listRecentParts(edit)) {
+                for (Match match : matchMarkedWords(deletion.ids, deletion.edit.seq, text, deletion.edit == edit)) {
+                    var address = Address.inVersion(deletion.seq, deletion.index + match.deletedOffset, match.length);
+                    sources.add(new Source(offset + match.insertedOffset, false, address));
+                }
+            }
+            if (sources.size() == sourceCount) {
+                IdList ids = IdList.fromRun(Window.createId(edit.seq, offset), text.length());
+                var insert = new Part(edit, edit.seq, change.resultIndex(), ids);
+                inserts.addPart(insert, text);
+                if (equal != null && window.readText(equal.ids, 0).equals(text)) {
+                    addCopies(equal.ids, insert, new Match(0, 0, text.length()), copies);
                 }
             }
         }
@@ -72,33 +156,112 @@ final class UndeclaredMoves {
         return sources;
     }
 
-    private void recordDeletions(Edit edit, long baseSeq, List<Change> changes, long readableSeq) {
-        for (Change change : changes) {
-            var address = Address.inVersion(baseSeq, change.index(), change.baseLength());
-            IdList ids = change.isFormat() || change.baseLength() < MIN_LENGTH
-                    ? null
-                    : window.resolveAddress(address, edit.client);
-            if (ids != null && window.selectHidden(ids, readableSeq).isEmpty()) {
-                var deletion = new Deletion(edit.seq, address, ids);
-                deletions.put(createKey(edit, window.readText(ids, 0)), deletion);
-                ArrayDeque<Deletion> recent =
-                        recentDeletionsByUser.computeIfAbsent(edit.client.user(), user -> new ArrayDeque<>(1));
-                recent.addFirst(deletion);
-                if (recent.size() > MAX_RECENT_COUNT) {
-                    recent.removeLast();
+    private static long getFirstReadableSeq(LoggedEdit logged) {
+        Declaration declaration = logged.declaration();
+        return declaration == null || declaration.firstReadableSeq() == 0
+                ? logged.seq() - 1
+                : declaration.firstReadableSeq();
+    }
+
+    /** Prefers a deletion at the position of {@code change}, then the latest of its user, and then the latest of another. */
+    private @Nullable Part findEqualDeletion(Edit edit, Change change, String text, long readableSeq) {
+        long successorId = window.getHead()
+                .slice(change.getEndIndex(), change.getEndIndex() + 1)
+                .getFirstId();
+        Part best = null;
+        for (Part deletion : deletions.listEqualParts(text)) {
+            Removal removal = window.removals.get(deletion.ids.getLastId());
+            boolean isAtPosition = removal != null && removal.successorId() == successorId;
+            boolean isOwn = deletion.hasUserOf(edit);
+            boolean isBetter = best == null || isAtPosition || (isOwn && !best.hasUserOf(edit));
+            if (isBetter
+                    && (searchedLength += deletion.ids.getRunCount()) <= MAX_SEARCHED_LENGTH
+                    && window.selectPresent(deletion.ids).isEmpty()
+                    && (isOwn
+                            || (window.selectHidden(deletion.ids, readableSeq).isEmpty()
+                                    && !listMarkedRanges(deletion.ids, deletion.edit.seq)
+                                            .isEmpty()))) {
+                if (isAtPosition) {
+                    return deletion;
                 }
+                best = deletion;
             }
+        }
+        return best;
+    }
+
+    /** Returns the earliest version after which a conflict that the next entry, {@code delta}, deletes can have been copied. */
+    long findOldestCopySeq(Delta delta) {
+        long oldestSeq = window.getHeadSeq();
+        for (Change change :
+                delta.getLengthChange() >= delta.getInsertedLength() ? List.<Change>of() : Change.listChanges(delta)) {
+            for (DisputedRun run : listDeletedConflictRuns(change)) {
+                oldestSeq = Math.min(oldestSeq, run.dispute().firstSeq());
+            }
+        }
+        return oldestSeq;
+    }
+
+    /** Returns the disputed runs of the head that {@code change} only deletes, unless they are a part of one passage. */
+    private List<DisputedRun> listDeletedConflictRuns(Change change) {
+        if (change.isFormat() || change.insertLength() > 0 || change.baseLength() < MIN_LENGTH) {
+            return List.of();
+        }
+        List<DisputedRun> runs =
+                Passages.listRuns(disputes, window.getHead(), change.index() - 1, change.getEndIndex() + 1);
+        runs.removeIf(run ->
+                run.dispute().isSeparator() && (run.index() < change.index() || run.getEnd() > change.getEndIndex()));
+        boolean isInPassage = runs.stream().mapToInt(DisputedRun::length).sum() > change.baseLength();
+        return isInPassage ? List.of() : runs;
+    }
+
+    /** Adds the earlier inserts of its user that repeat a conflict which {@code edit} deletes. It is started and not finished. */
+    void addEarlierCopies(Edit edit, List<Repetition> copies) {
+        for (Change change : disputes.isEmpty() ? List.<Change>of() : edit.changes) {
+            if (listDeletedConflictRuns(change).isEmpty()) {
+                continue;
+            }
+            IdList ids = window.getHead().slice(change.index(), change.getEndIndex());
+            String text = window.readText(ids, 0);
+            Predicate<Part> mayBeCopy = insert -> insert.edit != edit
+                    && insert.hasUserOf(edit)
+                    && (searchedLength += insert.ids.getLength()) <= MAX_SEARCHED_LENGTH
+                    && !window.selectPresent(insert.ids).isEmpty();
+            Optional<Part> equal = inserts.listEqualParts(text).stream()
+                    .filter(mayBeCopy)
+                    .filter(insert -> !listMarkedRanges(ids, insert.seq).isEmpty()
+                            && window.readText(insert.ids, 0).equals(text))
+                    .findFirst();
+            if (equal.isPresent()) {
+                addCopies(ids, equal.get(), new Match(0, 0, text.length()), copies);
+                continue;
+            }
+            inserts.listRecentParts(edit).stream()
+                    .filter(mayBeCopy)
+                    .forEach(insert -> matchMarkedWords(ids, insert.seq, window.readText(insert.ids, 0), true)
+                            .forEach(match -> addCopies(ids, insert, match, copies)));
         }
     }
 
-    /** Adds a source for each series of words that was marked before {@code deletion}, and that {@code text} has. */
-    private void addMarkedWords(Edit edit, Deletion deletion, String text, int insertOffset, List<Source> sources) {
-        searchedLength += deletion.ids.getLength();
-        if (searchedLength > MAX_SEARCHED_LENGTH) {
-            return;
+    private static void addCopies(IdList deleted, Part insert, Match match, List<Repetition> copies) {
+        IdList original = deleted.slice(match.deletedOffset, match.deletedOffset + match.length);
+        long copyId = insert.ids.getFirstId() + match.insertedOffset;
+        for (int run = 0; run < original.getRunCount(); run++) {
+            copies.add(new Repetition(original.getRunStart(run), original.getRunEnd(run), copyId, true));
+            copyId += original.getRunEnd(run) - original.getRunStart(run);
         }
-        List<int[]> ranges = listMarkedRanges(deletion);
-        String deleted = ranges.isEmpty() ? "" : window.readText(deletion.ids, 0);
+    }
+
+    /**
+     * Returns each series of absent words of {@code deletedIds} that was marked before entry {@code seq}, and that {@code text} has.
+     *
+     * @param mayBeChoice whether a deletion of just the passage chooses a wording
+     */
+    private List<Match> matchMarkedWords(IdList deletedIds, long seq, String text, boolean mayBeChoice) {
+        searchedLength += deletedIds.getLength();
+        List<int[]> ranges = searchedLength > MAX_SEARCHED_LENGTH ? List.of() : listMarkedRanges(deletedIds, seq);
+        String deleted = ranges.isEmpty() ? "" : window.readText(deletedIds, 0);
+        List<Match> matches = new ArrayList<>(0);
         int fromIndex = 0;
         for (int[] range : ranges) {
             int start = findBoundary(deleted, range[0], -1);
@@ -106,29 +269,26 @@ final class UndeclaredMoves {
                     deleted.substring(start, findBoundary(deleted, range[1], 1)).stripTrailing();
             start += words.length() - words.stripLeading().length();
             words = words.stripLeading();
-            // An edit that replaces just the passage chooses a wording.
-            boolean isChoice = deletion.seq == edit.seq && words.equals(deleted.strip());
+            boolean isChoice = mayBeChoice && words.equals(deleted.strip());
             int index = isChoice || words.length() < MIN_LENGTH ? -1 : findWords(text, words, fromIndex);
             if (index >= 0
-                    && window.selectPresent(deletion.ids.slice(start, start + words.length()))
+                    && window.selectPresent(deletedIds.slice(start, start + words.length()))
                             .isEmpty()) {
-                Address address = deletion.address;
-                sources.add(new Source(
-                        insertOffset + index,
-                        false,
-                        Address.inVersion(address.seq(), address.index() + start, words.length())));
+                matches.add(new Match(start, index, words.length()));
                 fromIndex = index + words.length();
             }
         }
+        return matches;
     }
 
-    private List<int[]> listMarkedRanges(Deletion deletion) {
+    /** Returns the ranges of {@code ids} that were disputed before entry {@code seq}. */
+    private List<int[]> listMarkedRanges(IdList ids, long seq) {
         List<int[]> ranges = new ArrayList<>(0);
         int[] offset = {0};
-        disputes.runs.visitRuns(deletion.ids, (startId, endId, dispute) -> {
+        disputes.runs.visitRuns(ids, (startId, endId, dispute) -> {
             int start = offset[0];
             offset[0] += (int) (endId - startId);
-            if (dispute == null || dispute.firstSeq() >= deletion.seq) {
+            if (dispute == null || dispute.firstSeq() >= seq) {
                 return;
             }
             if (ranges.isEmpty() || ranges.get(ranges.size() - 1)[1] < start) {
@@ -161,10 +321,5 @@ final class UndeclaredMoves {
             boundary += step;
         }
         return boundary;
-    }
-
-    private Key createKey(Edit edit, String text) {
-        window.work.addUnits(1 + text.length() / 16);
-        return new Key(edit.client.user(), text.length(), text.hashCode());
     }
 }

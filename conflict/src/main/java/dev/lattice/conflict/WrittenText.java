@@ -6,10 +6,13 @@ import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.ot.WordBoundaries;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,8 @@ final class WrittenText {
     /** How many of the hunk and its latest rivals have added all that they wrote. */
     private int readHunkCount;
 
-    private @Nullable Boolean sharesIndexWithTypist;
+    private final Map<Boolean, Boolean> sharesIndexWithTypist = new HashMap<>();
+    private @Nullable Set<Long> seenHashes;
 
     WrittenText(Window window, Disputes disputes, Hunk hunk, Collisions found) {
         this.window = window;
@@ -61,7 +65,8 @@ final class WrittenText {
                     .intersect(misread)
                     .isEmpty();
             if (!(isWord && fragment.isSeparator()) && (isMisread || !isWritten(fragment))) {
-                disputes.addDispute(fragment.marked(), fragment.fault(), fragment.isSeparator(), parties);
+                int fault = !isMisread && separatesTypists(fragment, true) ? Dispute.LATE_TRIPLE : fragment.fault();
+                disputes.addDispute(fragment.marked(), fault, fragment.isSeparator(), parties);
                 hasFault = true;
             } else if (endsFaults) {
                 // Text that returns keeps its faults, so the undo of a choice opens its conflict again.
@@ -70,7 +75,7 @@ final class WrittenText {
                         : hunk.action.seenSeq();
                 disputes.removeFault(
                         fragment.marked().subtract(edit.inserted),
-                        fragment.fault(),
+                        isWord ? Dispute.UNWRITTEN_WORD : Dispute.UNWRITTEN_TRIPLE | Dispute.LATE_TRIPLE,
                         dispute -> dispute.seq() <= lastSeq);
             }
         }
@@ -80,12 +85,17 @@ final class WrittenText {
     private boolean isOwnTriple(Fragment fragment) {
         return fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 && fragment.ids().getLength() == 3
-                && Arrays.stream(fragment.ids().toArray()).allMatch(id -> {
-                    Edit origin = window.findEdit(Window.getOriginSeq(id));
-                    return origin != null
-                            && origin.client == hunk.getEdit().client
-                            && origin.seq > hunk.action.seenSeq();
-                });
+                && hasOnlyOrigins(fragment, this::isOwnAndRecent);
+    }
+
+    private boolean isOwnAndRecent(Edit edit) {
+        return edit.client == hunk.getEdit().client && edit.seq > hunk.action.seenSeq();
+    }
+
+    private boolean hasOnlyOrigins(Fragment fragment, Predicate<Edit> isAccepted) {
+        return Arrays.stream(fragment.ids().toArray())
+                .mapToObj(id -> window.findEdit(Window.getOriginSeq(id)))
+                .allMatch(origin -> origin != null && isAccepted.test(origin));
     }
 
     /** Returns whether the edit is one change, around which the log has the characters that its screen had. */
@@ -121,9 +131,9 @@ final class WrittenText {
         }
         // A composed edit is declared on its last screen, whose words can differ from those that its earlier changes
         // made.
-        boolean mayBeComposed = hunk.action.changes().size() > 1 && !hunk.hasReturned();
+
         var changedWords = new IdList.Builder().addAll(misread);
-        for (Collision collision : mayBeComposed ? found.collisions() : List.<Collision>of()) {
+        for (Collision collision : mayBeComposed() ? found.collisions() : List.<Collision>of()) {
             if (collision.rival().getEdit().seq <= hunk.action.screenSeq()) {
                 changedWords.addAll(collision.rival().wordParts);
             }
@@ -140,19 +150,38 @@ final class WrittenText {
         while (!writtenHashes.contains(fragment.hash())
                 && readHunkCount <= Math.min(MAX_RIVAL_COUNT, collisions.size())) {
             Hunk rival = collisions.get(collisions.size() - readHunkCount++).rival();
-            if (rival.screenChange != null && !rival.hasLostNeighbor && !Touches.isHiddenFrom(rival, hunk.action)) {
+            // The window does not show which of its first characters an earlier rival had seen.
+            if (rival.screenChange != null
+                    && !rival.hasLostNeighbor
+                    && rival.action.seenSeq() >= window.baseSeq
+                    && !Touches.isHiddenFrom(rival, hunk.action)) {
                 addWritten(rival, listCreatedOnScreen(rival, null));
                 addTyped(rival);
             }
         }
         return writtenHashes.contains(fragment.hash())
-                || (fragment.fault() == Dispute.UNWRITTEN_TRIPLE
-                        && fragment.hasSpace()
-                        && !isDisputedSpace(fragment)
-                        && sharesIndexWithTypist());
+                || isEarlierOwnWord(fragment)
+                || separatesTypists(fragment, false);
     }
 
-    /** Keys never give a space a fault, so this one has another cause, such as a new line before it. */
+    /** With {@code includesLateKeys}, the other typist may be offline. */
+    private boolean separatesTypists(Fragment fragment, boolean includesLateKeys) {
+        return fragment.fault() == Dispute.UNWRITTEN_TRIPLE
+                && fragment.hasSpace()
+                && !isDisputedSpace(fragment)
+                && sharesIndexWithTypist.computeIfAbsent(includesLateKeys, this::sharesIndexWithTypist);
+    }
+
+    /** Returns whether a key has separated a word on its screen, which its run has typed, from another user's text in the log. */
+    private boolean isEarlierOwnWord(Fragment fragment) {
+        return fragment.fault() == Dispute.UNWRITTEN_WORD
+                && hunk.getEdit().isTyping
+                && !hunk.hasLostNeighbor
+                && hasOnlyOrigins(fragment, origin -> origin.isTyping && isOwnAndRecent(origin))
+                && listScreenHashes(false).contains(fragment.hash());
+    }
+
+    /** Keys give a space no such fault, so this one has another cause, such as a new line before it. */
     private boolean isDisputedSpace(Fragment triple) {
         Dispute dispute = disputes.runs.get(triple.marked().getFirstId());
         return hunk.getEdit().isTyping
@@ -164,21 +193,18 @@ final class WrittenText {
     /** Adds what {@code author} writes without the keys of other users that have only just appeared. */
     private void addTyped(Hunk author) {
         if (author.getEdit().isTyping && !author.hasLostNeighbor && hasUnseenKeys(author)) {
-            addWritten(author, listCreatedOnScreen(author, ids -> removeUnseenKeys(ids, author.action)));
+            addWritten(author, listCreatedOnScreen(author, ids -> removeUnseenKeys(ids, author.action, false)));
         }
     }
 
-    /** Returns whether only the keys of other online users keep the hunk's logged fragments from being its own. */
-    private boolean sharesIndexWithTypist() {
-        if (sharesIndexWithTypist == null) {
-            sharesIndexWithTypist = hunk.getEdit().isTyping
-                    && !hunk.getEdit().insertedText.contains("\n")
-                    && (!hunk.inserted.isEmpty() || followsOwnKey())
-                    && listCreatedInLog(ids -> removeUnseenKeys(ids, hunk.action)).stream()
-                            .allMatch(fragment -> fragment.fault() == Dispute.UNWRITTEN_WORD
-                                    || writtenHashes.contains(fragment.hash()));
-        }
-        return sharesIndexWithTypist;
+    /** Returns whether only the keys of other users keep the hunk's logged fragments from being its own. */
+    private boolean sharesIndexWithTypist(boolean includesLateKeys) {
+        return hunk.getEdit().isTyping
+                && !hunk.getEdit().insertedText.contains("\n")
+                && (!hunk.inserted.isEmpty() || followsOwnKey())
+                && listCreatedInLog(ids -> removeUnseenKeys(ids, hunk.action, includesLateKeys)).stream()
+                        .allMatch(fragment ->
+                                fragment.fault() == Dispute.UNWRITTEN_WORD || writtenHashes.contains(fragment.hash()));
     }
 
     private boolean followsOwnKey() {
@@ -186,7 +212,7 @@ final class WrittenText {
         return origin != null && origin.isTyping && origin.client == hunk.getEdit().client;
     }
 
-    private IdList removeUnseenKeys(IdList ids, Action action) {
+    private IdList removeUnseenKeys(IdList ids, Action action, boolean includesLateKeys) {
         var kept = new IdList.Builder();
         for (int run = 0; run < ids.getRunCount(); run++) {
             Edit origin = window.findEdit(Window.getOriginSeq(ids.getRunStart(run)));
@@ -194,8 +220,7 @@ final class WrittenText {
                     && origin.isTyping
                     && origin.seq > action.seenSeq()
                     && origin.client != action.edit().client
-                    && (origin.seq <= action.screenSeq()
-                            || action.edit().timeMillis - origin.timeMillis <= MAX_DISPLAY_DELAY_MILLIS);
+                    && (includesLateKeys || isOnline(action, origin));
             boolean isRemoved = origin != null
                     && isUnseenKey
                     && (origin.insertedText.indexOf('\n') < 0
@@ -206,6 +231,12 @@ final class WrittenText {
         return kept.build();
     }
 
+    /** Returns whether the author of {@code action} has just received keys from the caret of {@code key}, or is about to. */
+    private static boolean isOnline(Action action, Edit key) {
+        return (key.firstKeySeq <= action.screenSeq() && action.seenSeq() < action.screenSeq())
+                || action.edit().timeMillis - key.timeMillis <= MAX_DISPLAY_DELAY_MILLIS;
+    }
+
     private boolean hasUnseenKeys(Hunk author) {
         IdRope screen = author.getEdit().screen;
         if (screen == null) {
@@ -214,7 +245,7 @@ final class WrittenText {
         IdList ids = screen.slice(
                 author.screenIndex - Fragments.SHORT_RADIUS,
                 author.screenIndex + author.inserted.getLength() + Fragments.SHORT_RADIUS);
-        return removeUnseenKeys(ids, author.action).getLength() < ids.getLength();
+        return removeUnseenKeys(ids, author.action, false).getLength() < ids.getLength();
     }
 
     private boolean hasNewline(long startId, long endId, Action action) {
@@ -225,9 +256,8 @@ final class WrittenText {
 
     private void addWritten(Hunk author, List<Fragment> fragments) {
         Action action = author.action;
-        IdList lineEnds = author == hunk ? listUnseenLineEnds() : IdList.EMPTY;
         for (Fragment fragment : fragments) {
-            if (fragment.fault() == Dispute.UNWRITTEN_TRIPLE && lineEnds.overlaps(fragment.marked())) {
+            if (author == hunk && dependsOnUnseenText(fragment)) {
                 continue;
             }
             // A rival that only moved a fragment may have moved its fault too.
@@ -243,30 +273,39 @@ final class WrittenText {
         }
     }
 
-    /** Returns the characters on the hunk's screen beside a newline with which a rival has split a line. Keys may meet such a newline. */
-    private IdList listUnseenLineEnds() {
-        IdRope screen = hunk.getEdit().screen;
-        IdList lineEnds = IdList.EMPTY;
-        if (screen == null || hunk.getEdit().isTyping) {
-            return lineEnds;
+    /**
+     * Returns whether only text that the author has not seen delimits {@code fragment}. All newlines are alike, so a triple does not tell
+     * whether its newline was seen; keys may meet such a newline. A composed edit made its words on earlier screens.
+     */
+    private boolean dependsOnUnseenText(Fragment fragment) {
+        boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
+                ? fragment.ids().getLength() < 3 && !hunk.getEdit().isTyping
+                : mayBeComposed();
+        if (!hasUncheckedEnd || hunk.action.screenSeq() <= hunk.action.seenSeq()) {
+            return false;
         }
-        for (Collision collision : found.collisions()) {
-            Hunk rival = collision.rival();
-            if (rival.lineEnd.isEmpty()
-                    || rival.getEdit().seq > hunk.action.screenSeq()
-                    || !collision.shared().overlaps(rival.neighbors)) {
-                continue;
-            }
-            int end = hunk.screenIndex + hunk.inserted.getLength();
-            for (int index : new int[] {hunk.screenIndex - 2, hunk.screenIndex - 1, end, end + 1}) {
-                IdList character = screen.slice(index, index + 1);
-                if (rival.inserted.overlaps(character)
-                        && window.readText(character, 0).equals("\n")) {
-                    lineEnds = lineEnds.concat(screen.slice(index - 1, index + 2));
-                }
-            }
+        seenHashes = seenHashes == null ? listScreenHashes(true) : seenHashes;
+        return !seenHashes.contains(fragment.hash());
+    }
+
+    private boolean mayBeComposed() {
+        return hunk.action.changes().size() > 1 && !hunk.hasReturned();
+    }
+
+    /** Returns the fragments around the hunk on its screen, which with {@code hidesUnseen} lacks the text that its author has not seen. */
+    private Set<Long> listScreenHashes(boolean hidesUnseen) {
+        Edit edit = hunk.getEdit();
+        Set<Long> hashes = new HashSet<>();
+        var reader = new Fragments(window, hunk.action.readableSeq());
+        IdRope screen = window.getScreen(edit);
+        for (int index : listEnds(hunk.screenIndex, hunk.screenIndex + hunk.inserted.getLength())) {
+            (hidesUnseen
+                            ? reader.listFragments(
+                                    screen, index, true, ids -> window.selectSeen(ids, edit, hunk.action.seenSeq()))
+                            : reader.listFragments(screen, index, true))
+                    .forEach(fragment -> hashes.add(fragment.hash()));
         }
-        return lineEnds;
+        return hashes;
     }
 
     private List<Fragment> listCreatedOnScreen(Hunk author, @Nullable UnaryOperator<IdList> filter) {

@@ -29,7 +29,7 @@ class DetectorLimitsTest {
             workCounts[part] = detector.getWorkCount();
         }
 
-        assertThat(detector.hasConflicts()).isTrue();
+        assertThat(detector.listConflicts()).isNotEmpty();
         assertThat(workCounts[4] - workCounts[3])
                 .isLessThan(3 * (workCounts[2] - workCounts[1]) / 2)
                 .isLessThan(2000 * partCount);
@@ -71,7 +71,7 @@ class DetectorLimitsTest {
 
         detector.advanceTo(log, seq + 1);
 
-        assertThat(detector.hasConflicts()).isTrue();
+        assertThat(detector.listConflicts()).isNotEmpty();
         assertThat(detector.getWorkCount()).isLessThan(35_000_000);
     }
 
@@ -162,7 +162,7 @@ class DetectorLimitsTest {
         log.appendEdit("bob", delta, Declaration.createPlain(1, 1, OutlineCodec.encode(outline)));
         ConflictDetector detector = ConflictDetector.create(log, 1);
         detector.advanceTo(log, log.getHeadSeq());
-        assertThat(detector.hasConflicts()).isTrue();
+        assertThat(detector.listConflicts()).isNotEmpty();
         return detector.getWorkCount();
     }
 

@@ -21,10 +21,12 @@ class ScheduleTest {
         listSeeds().forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
     }
 
-    /** These found text that counted as seen once it was deleted again, and faults of unchecked, composed and equal changes. */
+    /** These found text that counted as seen once it was deleted again, and faults of unchecked, composed, equal and undone changes. */
     @Test
     void marksEveryFaultOfSchedulesThatOnceHadAMiss() {
-        LongStream.of(10237, 10015652, 10013644, 10104468, 10136276, 20030268, 20123592)
+        LongStream.of(
+                        10237, 10015652, 10013644, 10104468, 10136276, 20030268, 20123592, 10084900, 10130061, 20011181,
+                        20076361, 20121215)
                 .forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
     }
 

@@ -325,7 +325,8 @@ final class SimulatedEditor {
                 sources.add(new Declaration.Source(inserted.size(), false, address));
             }
             Tag tag = owner.createTag(source == null || address == null ? null : source.character.tag(), client.name);
-            tag.isTyped = intent.isKey;
+            // Nothing tells a key from another edit of one new character.
+            tag.isTyped = intent.isKey || (text.length() == 1 && address == null && delta.getLengthChange() == 1);
             tag.isOnline = client.isOnline;
             inserted.add(new Tagged(value, source != null && source.character.isStruck(), tag));
         }

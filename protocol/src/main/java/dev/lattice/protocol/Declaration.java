@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param outline the edit as it applied to its screen, encoded by {@link OutlineCodec}. Null if that is the delta beside this declaration
  * @param isOpaque whether the client cannot declare sources, so that a deletion may be a part of a move
  * @param isContinuation the edit's flag of that name. Only the owner sets it
- * @param firstReadableSeq 0 if the author may read every version that is named here. Only the owner sets it
+ * @param firstReadableSeq the earliest version that the author may read. It may be 0 if that includes every version that is named here.
+ *     Only the owner sets it
  */
 public record Declaration(
         long screenSeq,
@@ -111,6 +112,10 @@ public record Declaration(
         return new Declaration(screenSeq, seenSeq, outline, isOpaque, isContinuation, firstReadableSeq, newReferences);
     }
 
+    public Declaration withFirstReadableSeq(long seq) {
+        return new Declaration(screenSeq, seenSeq, outline, isOpaque, isContinuation, seq, references);
+    }
+
     /**
      * Returns the form that belongs beside the entry {@code logged}, given that this one came beside {@code submitted}.
      *
@@ -124,7 +129,9 @@ public record Declaration(
                 loggedOutline = OutlineCodec.encode(OutlineCodec.removeFormatChanges(submitted));
             }
         }
-        long limitSeq = readableSeq > getOldestSeq() ? readableSeq : 0;
+        // The owner derives the sources of an opaque insert from versions that it does not name.
+        boolean mayNameOlderVersions = isOpaque && logged.getInsertedLength() > 1;
+        long limitSeq = mayNameOlderVersions || readableSeq > getOldestSeq() ? Math.max(1, readableSeq) : 0;
         return new Declaration(screenSeq, seenSeq, loggedOutline, isOpaque, continuation, limitSeq, references);
     }
 

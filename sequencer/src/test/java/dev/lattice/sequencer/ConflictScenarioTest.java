@@ -108,7 +108,9 @@ class ConflictScenarioTest {
         fixture.replaceText("carol", 5, "now[]", " 300500");
         fixture.node.runForMillis(15_000);
 
-        assertThat(fixture.readMarkedText()).isEqualTo("Pay 300500 now <300500>");
+        // Below level 5, the log does not show that the other user may read the cut.
+        assertThat(fixture.readMarkedText())
+                .isEqualTo(hasFailover ? "Pay <300500> now <300500>" : "Pay 300500 now <300500>");
     }
 
     @ParameterizedTest

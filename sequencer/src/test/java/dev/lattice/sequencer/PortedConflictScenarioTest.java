@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases that the tests of release 0.4.0 required, in the notation of {@link ConflictScenarioTest}. */
 class PortedConflictScenarioTest {
@@ -176,28 +175,6 @@ class PortedConflictScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Level 4 stores only open conflicts", withExceptions = AssertionError.class)
-    void marksARestoredMergeAfterAFailoverAtLevel4() {
-        var fixture = ConflictFixture.createWithConflict(Channel.REQUEST_AT_LEVEL_4);
-        fixture.replaceText("carol", 3, "300500", "7");
-        fixture.replaceText("carol", 4, "Pay 7 now", "X");
-        fixture.node.runForMillis(20_000);
-        fixture.failOver();
-
-        fixture.restoreVersion("carol", 3, 5);
-
-        assertThat(fixture.readMarkedText()).isEqualTo("Pay <300500> now");
-    }
-
-    @Test
-    @ExpectedToFail(value = "The insert counts as new text", withExceptions = AssertionError.class)
-    void marksADeletedWordThatARequestMovesAtLevel4() {
-        assertThat(runSteps(Channel.REQUEST_AT_LEVEL_4, "To now pay it", "a1:To [now >];b1:To [now >]pay [>now ]"))
-                .contains("<");
-    }
-
-    @Test
-    @ExpectedToFail(value = "The copy counts as new text", withExceptions = AssertionError.class)
     void marksAMergeThatARequestCopiesAndThenDeletes() {
         String steps = MERGE_STEPS + "c3:Pay 300500/End[>/Pay 300500];c4:[Pay 300500/>]";
 

@@ -41,6 +41,7 @@ public final class ConflictChecker {
      *
      * @param changedIds the conflicts that have opened, changed or ended
      * @param repair an edit that deletes second copies, which {@code conflicts} still marks
+     * @param needsEveryEntry see {@link ConflictDetector#needsEveryEntry}
      * @param isStored whether the log lacks nothing once it has {@code records}
      * @param hasUnstorableDisputes whether a new checker may lack disputes of deleted text, as below feature level 5
      */
@@ -50,6 +51,7 @@ public final class ConflictChecker {
             Set<Long> changedIds,
             List<LogRecord> records,
             ConflictDetector.@Nullable Repair repair,
+            boolean needsEveryEntry,
             boolean isStored,
             boolean hasUnstorableDisputes,
             long heapBytes) {}
@@ -182,6 +184,7 @@ public final class ConflictChecker {
                 changedIds,
                 records,
                 repair,
+                detector.needsEveryEntry(),
                 isStored,
                 !storage.hasCheckpoint()
                         && detector.hasDisputes()

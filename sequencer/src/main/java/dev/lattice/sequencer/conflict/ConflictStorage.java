@@ -107,7 +107,7 @@ final class ConflictStorage {
     boolean isOutdated(ConflictDetector detector) {
         return detector.getRevision() != storedRevision
                 || !changedIds.isEmpty()
-                || (detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT && detector.hasConflicts());
+                || (detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT && detector.needsEveryEntry());
     }
 
     /** Returns records of which a failover may keep any prefix. The caller must log all, or discard this object. Blocks. */

@@ -150,7 +150,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         // Only an entry that needs a check can bring back a disputed character.
         if (document.getCommittedHead().conflicts().reportedSeq() > result.seq()
                 || announcer.hasChanges()
-                || (entryCount > 0 && !result.conflicts().isEmpty())) {
+                || (entryCount > 0 && result.needsEveryEntry())) {
             long intervalNanos = ROUND_INTERVAL_NANOS
                     + INTERVAL_NANOS_PER_CONFLICT * result.conflicts().size();
             return lastRoundNanos + Math.min(intervalNanos, MAX_ROUND_INTERVAL_NANOS) - nowNanos;
@@ -208,7 +208,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         Result result = lastResult;
         return result != null
                 && result.isStored()
-                && result.conflicts().isEmpty()
+                && !result.needsEveryEntry()
                 && !result.hasUnstorableDisputes()
                 && round.seq() - result.seq() > ConflictStorage.MAX_UNSTORED_ENTRY_COUNT;
     }

@@ -1,0 +1,128 @@
+package dev.lattice.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Originals;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moves, copies and reverts of HTTP callers. With {@code reopens}, a new owner checks each edit. */
+class UndeclaredMovesTest {
+    private static final String TEXT = "One\nPay 250 now.\nEnd\n";
+
+    private MemoryLog log = new MemoryLog(TEXT);
+    private ConflictDetector detector = ConflictDetector.create(log, 1);
+    private boolean reopens;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reopensEachOfManyEqualConflictsThatIsReverted(boolean reopens) {
+        this.reopens = reopens;
+        log = new MemoryLog(IntStream.range(0, 50)
+                .mapToObj(index -> "Fee #" + index + ": 250 USD\n")
+                .collect(Collectors.joining()));
+        detector = ConflictDetector.create(log, 1);
+        IntStream.range(0, 50).forEach(index -> mergeAmounts("#" + index + ": "));
+        IntStream.range(0, 50).forEach(index -> replaceText("alice", "#" + index + ": ", "300500", "300"));
+        assertThat(detector.listConflicts()).isEmpty();
+
+        for (int index = 0; index < 50; index++) {
+            replaceText("alice", "#" + index + ": ", "300", "300500");
+            assertThat(detector.listConflicts())
+                    .hasSize(index + 1)
+                    .allMatch(conflict -> conflict.wordings().size() == 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksACopyOnceItsOriginalIsDeleted(boolean reopens) {
+        this.reopens = reopens;
+        mergeAmounts("Pay ");
+        replaceText("carol", "End", "", "\nPay 300500 now.");
+        assertThat(formatHead()).isEqualTo("One|Pay [300500] now.|End|Pay 300500 now.");
+
+        replaceText("carol", "One\n", "Pay 300500 now.\n", "");
+        assertThat(formatHead()).isEqualTo("One|End|Pay [300500] now.");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesNoChoiceForTheDeletionOfAnOriginal(boolean reopens) {
+        this.reopens = reopens;
+        mergeAmounts("Pay ");
+        replaceText("carol", "End", "", "500");
+        replaceText("carol", "Pay 300", "500", "");
+
+        assertThat(formatHead()).endsWith("|End500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesAMarkWithACutThatAnotherUserPastes(boolean reopens) {
+        this.reopens = reopens;
+        mergeAmounts("Pay ");
+        replaceText("carol", "One\n", "Pay 300500 now.\n", "");
+        appendEdit("dave", Delta.insertAt(0, "Pay 300500 now.\n"), log.getHeadSeq(), 1);
+
+        assertThat(formatHead()).isEqualTo("Pay [300500] now.|One|End");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmsNoGuessOfACutThatItsAuthorMayNotRead(boolean reopens) {
+        this.reopens = reopens;
+        mergeAmounts("Pay ");
+        replaceText("carol", "One\n", "Pay 300500 now.\n", "");
+        appendEdit("dave", Delta.insertAt(0, "Pay 300500 now.\n"), log.getHeadSeq(), log.getHeadSeq());
+
+        assertThat(formatHead()).isEqualTo("Pay 300500 now.|One|End");
+    }
+
+    /** Merges 300 and 500 in place of the 250 after {@code prefix}. */
+    private void mergeAmounts(String prefix) {
+        long baseSeq = log.getHeadSeq();
+        Delta first = createReplacement(prefix, "250", "300");
+        Delta second = createReplacement(prefix, "250", "500");
+        appendEdit("alice", first, baseSeq, baseSeq);
+        appendEdit("bob", second, baseSeq, baseSeq);
+    }
+
+    private void replaceText(String user, String prefix, String oldText, String newText) {
+        appendEdit(user, createReplacement(prefix, oldText, newText), log.getHeadSeq(), Originals.NO_READABLE_SEQ);
+    }
+
+    private Delta createReplacement(String prefix, String oldText, String newText) {
+        int index = log.getText().indexOf(prefix + oldText) + prefix.length();
+        return Delta.builder()
+                .retain(index)
+                .insert(newText)
+                .delete(oldText.length())
+                .build();
+    }
+
+    /** At most one entry may follow {@code baseSeq}. */
+    private void appendEdit(String user, Delta delta, long baseSeq, long readableSeq) {
+        Delta logged = baseSeq == log.getHeadSeq()
+                ? delta
+                : log.getEdit(baseSeq + 1).delta().transformSubmitted(delta, false);
+        log.appendEdit(user, logged, Declaration.derive(baseSeq, baseSeq).toLogged(delta, logged, false, readableSeq));
+        detector.advanceTo(log, log.getHeadSeq());
+        if (reopens) {
+            detector = new ConflictDetector(
+                    log,
+                    Checkpoint.decode(detector.exportCheckpoint()),
+                    log.getHeadSeq(),
+                    ConflictDetector.MAX_REPLAY_COUNT,
+                    0);
+        }
+    }
+
+    private String formatHead() {
+        return MemoryLog.formatConflicts(log.getText(), detector.listConflicts());
+    }
+}
