@@ -279,7 +279,6 @@ paths:
                 start: { type: integer, minimum: 0 }
                 end: { type: integer, minimum: 0 }
                 users: { type: array, maxItems: 15, items: { type: string }, description: The other users involved. }
-                wordings: { type: array, deprecated: true, description: From the SDK of 0.2.0. Only the user of each is stored. }
       responses:
         "200": { description: "The mark is saved. The body is `{id}`." }
         default: { $ref: "#/components/responses/Problem" }

@@ -3,7 +3,6 @@
 import type { Edit } from "../delta/edit.js";
 import { getHunks } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
-import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { LocalCopy } from "./local-copy.js";
 
@@ -11,12 +10,8 @@ import type { LocalCopy } from "./local-copy.js";
  * Orders the words first, if the pending edit was never sent and its flag can still change. Returns whether it has changed.
  * Call before the pending edits are transformed past `logged`.
  */
-export function orderLastLineInserts(
-  { pendingEdits, featureLevel }: SyncState,
-  copy: LocalCopy,
-  logged: Edit,
-): boolean {
-  if (pendingEdits.length === 0 || featureLevel < FEATURE_LEVELS.continuations) return false;
+export function orderLastLineInserts({ pendingEdits }: SyncState, copy: LocalCopy, logged: Edit): boolean {
+  if (pendingEdits.length === 0) return false;
   const stored = copy.getStoredContent();
   let endIndex = stored.length - 1;
   const remoteText = readAppendedText(logged, endIndex);

@@ -82,7 +82,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#onClose = onClose;
     this.#session = new Session(platform, settings, id, this.#state, this);
     this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
-    this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
+    this.#participants = presence ? new ParticipantTracker(this.#state, () => this.emit("presence", undefined)) : null;
     this.#recordWriter =
       settings.store && new RecordWriter(platform, settings.store, this.#storeMonitor, this.#state, this);
   }
@@ -340,10 +340,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       this.#selection.handleUpdates(message.updates);
     } else if (message.type === "opened") {
       this.#participants?.handleOpened(message.headSeq);
-      if (this.#reportedStatus === "offline") {
-        this.#participants?.handleResume();
-        this.#lastMissedSeq = message.headSeq;
-      }
+      if (this.#reportedStatus === "offline") this.#lastMissedSeq = message.headSeq;
       this.connectionError = null;
       this.#selection.requestReport();
     } else if (message.type === "conflictsChanged") {
@@ -455,11 +452,6 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   ): void {
     this.#selection.transformSelection(change.edit, false);
     this.emit("change", new LazyChange(source, change, this.#state.seq, user, clientId));
-  }
-
-  #reportPresence(hasNewParticipant: boolean): void {
-    if (hasNewParticipant) this.#selection.requestIntroduction();
-    this.emit("presence", undefined);
   }
 
   #reportStorageError(error: LatticeError | null): void {

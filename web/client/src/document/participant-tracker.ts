@@ -5,9 +5,8 @@ import type { SyncState } from "../sync/sync-state.js";
 import type { Participant } from "../types.js";
 import { Timer } from "../util/timer.js";
 
-/** A little over the interval at which participants repeat their selections if the servers hold no list. */
 const EXPIRY_CHECK_MILLIS = 21_000;
-/** A participant is forgotten after this many whole check intervals without news. */
+/** An author that has sent no presence update is forgotten after this many whole check intervals without news. */
 const MAX_SILENT_CHECK_COUNT = 3;
 const MAX_PARTICIPANT_COUNT = 10_000;
 
@@ -34,16 +33,15 @@ interface TrackedParticipant {
  */
 export class ParticipantTracker {
   readonly #state: SyncState;
-  readonly #onChange: (hasNewParticipant: boolean) => void;
+  readonly #onChange: () => void;
   readonly #participants = new Map<string, TrackedParticipant>();
   readonly #expiryTimer: Timer;
   /** The authors of entries up to this seq may have left long ago. */
   #headSeqAtOpen = 0;
   #hasChanged = false;
-  #hasNewParticipant = false;
 
-  constructor(state: SyncState, onChange: (hasNewParticipant: boolean) => void) {
-    this.#expiryTimer = new Timer(state.runtime, () => this.#removeSilentParticipants());
+  constructor(state: SyncState, onChange: () => void) {
+    this.#expiryTimer = new Timer(state.runtime, () => this.#removeSilentAuthors());
     this.#state = state;
     this.#onChange = onChange;
     state.recentEntries.addReader(() => {
@@ -54,13 +52,6 @@ export class ParticipantTracker {
 
   handleOpened(headSeq: number): void {
     this.#headSeqAtOpen = headSeq;
-  }
-
-  /** Departures are not repeated, so after a gap in the stream each participant has one interval to show itself. */
-  handleResume(): void {
-    if (this.#participants.size === 0) return;
-    for (const participant of this.#participants.values()) participant.silentCheckCount = MAX_SILENT_CHECK_COUNT;
-    this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
   }
 
   /** Call for the remote entry `state.seq`. */
@@ -111,9 +102,8 @@ export class ParticipantTracker {
   /** Calls `onChange` if needed. This is a separate step so that no listener runs in the middle of an entry. */
   reportChanges(): void {
     if (!this.#hasChanged) return;
-    const hasNewParticipant = this.#hasNewParticipant;
-    this.#hasChanged = this.#hasNewParticipant = false;
-    this.#onChange(hasNewParticipant);
+    this.#hasChanged = false;
+    this.#onChange();
   }
 
   /** `length` is that of the local copy. */
@@ -154,18 +144,16 @@ export class ParticipantTracker {
       silentCheckCount: 0,
     };
     this.#participants.set(author.key, participant);
-    this.#hasChanged = this.#hasNewParticipant = true;
+    this.#hasChanged = true;
     return participant;
   }
 
-  #removeSilentParticipants(): void {
-    const previousCount = this.#participants.size;
+  #removeSilentAuthors(): void {
     for (const [key, participant] of this.#participants) {
-      if (participant.name !== null && this.#state.receivesPresenceList) continue;
+      if (participant.name !== null) continue;
       if (++participant.silentCheckCount > MAX_SILENT_CHECK_COUNT) this.#participants.delete(key);
     }
     if (this.#participants.size > 0) this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
-    if (this.#participants.size < previousCount) this.#onChange(false);
   }
 }
 

@@ -8,9 +8,6 @@ import { Timer } from "../util/timer.js";
 import { findAuthorCursor } from "./participant-tracker.js";
 
 const MIN_INTERVAL_MILLIS = 500;
-const KEEPALIVE_INTERVAL_MILLIS = 20_000;
-/** Without a list every client answers a newcomer, so the answers are spread out and at most this frequent. */
-const INTRODUCTION_INTERVAL_MILLIS = 2000;
 
 /** Follows this user's selection through edits, and reports it by the rules under "Presence" in docs/protocol.md. */
 export class SelectionPublisher {
@@ -69,13 +66,6 @@ export class SelectionPublisher {
     this.#scheduleReport(this.#sentAtMillis + MIN_INTERVAL_MILLIS);
   }
 
-  requestIntroduction(): void {
-    if (this.#state.receivesPresenceList) return;
-    const jitteredMillis =
-      this.#state.runtime.getTimeMillis() + (this.#state.runtime.drawFraction() * INTRODUCTION_INTERVAL_MILLIS) / 2;
-    this.#scheduleReport(Math.max(this.#sentAtMillis + INTRODUCTION_INTERVAL_MILLIS, jitteredMillis));
-  }
-
   stop(): void {
     this.#selection = null;
     this.#timer.cancel();
@@ -94,6 +84,5 @@ export class SelectionPublisher {
     this.#isReportApproximate = state.pendingEdits.length > 0;
     this.#sentAtMillis = this.#state.runtime.getTimeMillis();
     this.#dueAtMillis = Infinity;
-    if (!state.receivesPresenceList) this.#scheduleReport(this.#sentAtMillis + KEEPALIVE_INTERVAL_MILLIS);
   }
 }

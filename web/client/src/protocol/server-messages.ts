@@ -3,7 +3,6 @@ import { INITIAL_SCHEMA_VERSION } from "../delta/schema.js";
 import type { Role } from "../types.js";
 import { readAuthor } from "./authors.js";
 import { ByteReader } from "./byte-reader.js";
-import { INITIAL_FEATURE_LEVEL } from "./feature-level.js";
 
 /** EDITS has no decoder here, because `FrameReader` reads it entry by entry. */
 export const EDITS = 18;
@@ -20,7 +19,7 @@ const DECODERS = {
     headSeq: reader.readVarint(),
     resumeToken: new Uint8Array(reader.readBytes()),
     sendsSnapshot: reader.readBoolean(),
-    featureLevel: readAppendedVarint(reader, INITIAL_FEATURE_LEVEL),
+    featureLevel: readAppendedVarint(reader, 1),
     schemaVersion: readAppendedVarint(reader, INITIAL_SCHEMA_VERSION),
     snapshotOffset: readAppendedVarint(reader, 0),
   }),
@@ -61,7 +60,6 @@ const DECODERS = {
     retryAfterMillis: reader.readVarint(),
   }),
   // MOVE, which gateways of release 0.2.0 send.
-  24: () => ({ type: "route" as const, redirects: false, urls: [] as string[], key: 0, movesNow: true }),
   25: (reader: ByteReader) => ({
     type: "presence" as const,
     updates: readPresenceUpdates(reader),

@@ -4,13 +4,11 @@ import type { Platform, Socket, SocketListener } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
 import { encodePing, type EncodedMessage } from "../protocol/client-messages.js";
-import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
 import { Inbox, type InboxHandler } from "./inbox.js";
 import type { PendingEdit } from "./sync-state.js";
 
-const ACTIVE_INTERVAL_MILLIS = 500;
 const IDLE_INTERVAL_MILLIS = 4000;
 /** The silence that is tolerated beyond the gateway's announced interval. */
 const SILENCE_MARGIN_MILLIS = 1500;
@@ -33,8 +31,6 @@ export class Connection implements SocketListener, InboxHandler {
   readonly url: string;
   /** Whether an entry or heartbeat has arrived, which shows that the gateway is serving the document. */
   isEstablished = false;
-  /** Whether the gateway accepts SUBMIT_PART and answers PING. */
-  supportsParts = false;
   /** Whether a page of entries has arrived in part. Only silence ends such a transfer. */
   isReceivingParts = false;
   hasUpgradeTimedOut = false;
@@ -61,8 +57,6 @@ export class Connection implements SocketListener, InboxHandler {
   #openSentAtMillis: number | null = null;
   #pingAtMillis: number;
   #isSilenceSuspected = false;
-  #acceptsReports = false;
-  #hasStableInterval = false;
   #queuedReports: ByteWriter | null = null;
 
   constructor(
@@ -99,11 +93,9 @@ export class Connection implements SocketListener, InboxHandler {
     this.#queuedReports = null;
   }
 
-  /** Sends the latency of an edit that is acknowledged now with the next message, if the gateway accepts reports. */
+  /** Sends the latency of an edit that is acknowledged now with the next message. */
   queueReport({ keystrokes, clientSeq, lastSentAtMillis }: PendingEdit): void {
-    const report = this.#acceptsReports
-      ? keystrokes.encodeReport(clientSeq, lastSentAtMillis, this.#platform.getTimeMillis())
-      : null;
+    const report = keystrokes.encodeReport(clientSeq, lastSentAtMillis, this.#platform.getTimeMillis());
     if (report !== null) (this.#queuedReports ??= new ByteWriter()).writeRaw(report);
   }
 
@@ -157,7 +149,6 @@ export class Connection implements SocketListener, InboxHandler {
 
   handleEntry(seq: number, author: Author, clientSeq: number, edit: Edit): void {
     this.isEstablished = true;
-    if (!this.#hasStableInterval) this.#intervalMillis = ACTIVE_INTERVAL_MILLIS;
     this.#receiver.handleEntry(seq, author, clientSeq, edit);
   }
 
@@ -167,10 +158,6 @@ export class Connection implements SocketListener, InboxHandler {
       this.#intervalMillis = message.intervalMillis;
     } else if (message.type === "tokenAccepted") {
       this.isDowngraded ||= message.role === "viewer";
-    } else if (message.type === "opened") {
-      this.#acceptsReports = message.featureLevel >= FEATURE_LEVELS.latencyReports;
-      this.#hasStableInterval = message.featureLevel >= FEATURE_LEVELS.stableHeartbeatInterval;
-      this.supportsParts = message.featureLevel >= FEATURE_LEVELS.transferParts;
     }
     this.#listener.handleMessage(this, message);
   }

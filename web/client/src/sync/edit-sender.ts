@@ -3,7 +3,6 @@ import { LatticeError } from "../errors.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
 import { encodeSubmit, type Submission } from "../protocol/client-messages.js";
 import { encodeEdit } from "../protocol/edit-codec.js";
-import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { MessageOf } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
 import type { Connection } from "./connection.js";
@@ -64,7 +63,6 @@ export class EditSender {
   start(headSeq: number): void {
     this.#mode = "sending";
     this.#minRoundTripMillis = null;
-    if (this.#upload?.hasOriginals && this.#state.featureLevel < FEATURE_LEVELS.originals) this.#upload = null;
     if (this.#upload?.mayBeHeld && this.#largeEdit === this.#state.pendingEdits[0]) this.#upload.restart();
     else this.#upload = null;
     this.handleReset(headSeq);
@@ -146,8 +144,8 @@ export class EditSender {
   }
 
   #handleTimeout(connection: Connection): void {
-    // The answer may be behind a download, and a gateway without parts does not report the progress of an upload.
-    if (connection.isReceivingParts || (this.#upload !== null && !connection.supportsParts)) {
+    // The answer may be behind a download.
+    if (connection.isReceivingParts) {
       this.#recordProgress();
       return;
     }
@@ -190,9 +188,9 @@ export class EditSender {
 
   #createSubmission(pendingEdit: PendingEdit): Submission {
     const { clientSeq, edit, isContinuation, originals, declaration } = pendingEdit;
-    const { seq: baseSeq, featureLevel, sendsDeclarations } = this.#state;
+    const { seq: baseSeq, sendsDeclarations } = this.#state;
     const writer = new ByteWriter().writeRaw(encodeEdit(edit));
-    const originalsBytes = featureLevel < FEATURE_LEVELS.originals ? 0 : originals.length;
+    const originalsBytes = originals.length;
     if (originalsBytes > 0) writer.writeRaw(originals);
     const declared = sendsDeclarations && declaration ? encodeSubmittedDeclaration(declaration, edit) : null;
     if (declared !== null) writer.writeRaw(declared);

@@ -2,7 +2,6 @@ import { declareEdit, removeFormatChanges } from "../declarations/declare-edit.j
 import { Edit } from "../delta/edit.js";
 import { encodeOriginal, type Original } from "../protocol/client-messages.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
-import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { PendingEdit, SyncState } from "./sync-state.js";
 
 /** An edit that is pending for longer needs its original. */
@@ -36,9 +35,9 @@ export class Originals {
 
   prepareRemoteEntry(logged: Edit): void {
     this.#reportIfLate();
-    const { pendingEdits, seq, featureLevel, sendsDeclarations } = this.#state;
+    const { pendingEdits, seq, sendsDeclarations } = this.#state;
     if (sendsDeclarations && pendingEdits[0]!.declaration !== null) return;
-    if (this.#held !== null || featureLevel < FEATURE_LEVELS.originals) return;
+    if (this.#held !== null) return;
     const uncovered = pendingEdits.find(({ isCovered }) => !isCovered);
     if (!uncovered) return;
     const carrierCount = pendingEdits.filter(({ originals }) => originals.length > 0).length;

@@ -10,7 +10,7 @@ import { decompressContent } from "../protocol/content-compression.js";
 import { readEdit } from "../protocol/edit-codec.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
-import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import { FEATURE_LEVELS, LOWEST_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Download, type Part } from "./download.js";
 import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
@@ -178,9 +178,12 @@ export class Session implements StreamListener {
   #handleOpened(opened: MessageOf<"opened">): void {
     const state = this.#state;
     const lacksDeclarations = state.sendsDeclarations && opened.featureLevel < FEATURE_LEVELS.declarations;
-    const lacksContinuations = opened.featureLevel < FEATURE_LEVELS.continuations;
-    if (state.pendingEdits.some(({ isContinuation }) => lacksDeclarations || (lacksContinuations && isContinuation))) {
-      // This gateway has not learned of the cluster's level yet. A flag cannot be withdrawn, and declared edits have no originals.
+    if (opened.featureLevel < LOWEST_FEATURE_LEVEL) {
+      const message = `The cluster has featureLevel=${opened.featureLevel}, but this SDK needs ${LOWEST_FEATURE_LEVEL}`;
+      throw new LatticeError("unsupported_protocol", message);
+    }
+    if (lacksDeclarations && state.pendingEdits.length > 0) {
+      // This gateway has not learned of the cluster's level yet, and declared edits have no originals.
       const message = `Pending edits need more than featureLevel=${opened.featureLevel}`;
       this.stream.abandonConnection(new LatticeError("unavailable", message));
       return;

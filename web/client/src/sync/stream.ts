@@ -94,7 +94,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   }
 
   handleSlowEdit(): void {
-    if (!this.#current?.supportsParts || this.#isLeaving) return;
+    if (this.#current === null || this.#isLeaving) return;
     this.#probe ??= new GatewayProbe(this.#platform, this.#current, this);
     this.#probe.handleSlowEdit();
   }

@@ -13,7 +13,7 @@ import { MAX_INSERTED_LENGTH } from "../delta/schema.js";
 import { LatticeError } from "../errors.js";
 import type { Runtime } from "../platform/runtime.js";
 import type { Address, Declaration, References } from "../protocol/declaration-codec.js";
-import { FEATURE_LEVELS, INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
+import { FEATURE_LEVELS, LOWEST_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
 import { KeystrokeTimes } from "./latency-report.js";
@@ -82,7 +82,7 @@ export class SyncState {
   clientId: string;
   generation = 0;
   /** What the last OPENED permitted. See `FEATURE_LEVELS`. */
-  featureLevel: number = INITIAL_FEATURE_LEVEL;
+  featureLevel: number = LOWEST_FEATURE_LEVEL;
   resumeToken: Uint8Array = new Uint8Array(0);
   /** The last applied entry, or 0 before the first snapshot. */
   seq = 0;
@@ -113,11 +113,6 @@ export class SyncState {
   /** Maps an index of the local copy to the version `seq`. One in pending text maps to where that is inserted. */
   toStoredIndex(index: number): number {
     return this.pendingEdits.reduceRight((result, { edit }) => edit.revertPosition(result), index);
-  }
-
-  /** Whether the servers hold the list of participants, so that nobody repeats a selection or answers a newcomer. */
-  get receivesPresenceList(): boolean {
-    return this.featureLevel >= FEATURE_LEVELS.presenceLists;
   }
 
   get sendsDeclarations(): boolean {
@@ -259,7 +254,7 @@ export class SyncState {
 
   #isContinuation(edit: Edit, { isTyped, insertsFirst = false }: EditIntent): boolean {
     const continuesRun = isTyped && this.typingRun.isContinuedBy(edit);
-    return (continuesRun || insertsFirst) && this.featureLevel >= FEATURE_LEVELS.continuations;
+    return continuesRun || insertsFirst;
   }
 
   #findCompositionTarget(edit: Edit, intent: EditIntent): PendingEdit | undefined {

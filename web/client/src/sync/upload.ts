@@ -1,5 +1,5 @@
 import type { Runtime } from "../platform/runtime.js";
-import { encodeSubmit, encodeSubmitPart, type Submission } from "../protocol/client-messages.js";
+import { encodeSubmitPart, type Submission } from "../protocol/client-messages.js";
 import type { MessageOf } from "../protocol/server-messages.js";
 import type { Connection } from "./connection.js";
 
@@ -33,10 +33,6 @@ export class Upload {
 
   get baseSeq(): number {
     return this.#edit.baseSeq;
-  }
-
-  get hasOriginals(): boolean {
-    return this.#edit.originalsBytes > 0;
   }
 
   get isComplete(): boolean {
@@ -79,15 +75,10 @@ export class Upload {
       this.#submittedAttempt !== attempt &&
       (this.#sentBytes < this.#sendLimitBytes || this.#sentBytes === totalBytes)
     ) {
-      if (connection.supportsParts) {
-        const offset = this.#sentBytes;
-        this.#sentBytes = Math.min(totalBytes, offset + PART_BYTES);
-        const delta = this.#edit.delta.subarray(offset, this.#sentBytes);
-        connection.send(encodeSubmitPart(this.#id, totalBytes, offset, { ...this.#edit, attempt, delta }));
-      } else {
-        this.#sentBytes = totalBytes;
-        connection.send(encodeSubmit({ ...this.#edit, attempt }));
-      }
+      const offset = this.#sentBytes;
+      this.#sentBytes = Math.min(totalBytes, offset + PART_BYTES);
+      const delta = this.#edit.delta.subarray(offset, this.#sentBytes);
+      connection.send(encodeSubmitPart(this.#id, totalBytes, offset, { ...this.#edit, attempt, delta }));
       this.#submittedAttempt = this.#sentBytes === totalBytes ? attempt : null;
     }
   }

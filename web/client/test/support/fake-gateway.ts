@@ -89,7 +89,7 @@ export class FakeConnection implements Socket {
   }
 
   sendMove(): void {
-    this.sendMessage(24);
+    this.sendMessage(32, new ByteWriter().writeBoolean(false).writeVarint(0).writeVarint(0).writeBoolean(true));
   }
 
   sendReset(): void {

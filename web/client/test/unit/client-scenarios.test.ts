@@ -18,7 +18,7 @@ interface Step {
   checksum?: number;
   advanceMillis?: number;
   disconnect?: true;
-  resume?: { seq: number; headSeq: number; featureLevel?: number };
+  resume?: { seq: number; headSeq: number };
   expect?: { submits: unknown[] };
 }
 
@@ -66,14 +66,13 @@ class ScenarioRunner {
     }
   }
 
-  async #resumeConnection({ seq, headSeq, featureLevel }: NonNullable<Step["resume"]>): Promise<void> {
+  async #resumeConnection({ seq, headSeq }: NonNullable<Step["resume"]>): Promise<void> {
     const findConnection = () =>
       [...this.cluster.connections].find(({ unansweredOpenSeq }) => unansweredOpenSeq !== null);
     for (let millis = 0; millis < 2000 && !findConnection(); millis++) await advanceTime(1);
     const connection = findConnection()!;
     expect(connection.unansweredOpenSeq).toBe(seq);
     connection.unansweredOpenSeq = null;
-    this.cluster.featureLevel = featureLevel ?? this.cluster.featureLevel;
     const fields = new ByteWriter().writeString("alice").writeString("editor").writeVarint(3_600_000).writeVarint(1);
     connection.sendMessage(
       16,
@@ -107,12 +106,11 @@ class ScenarioRunner {
   }
 }
 
-it.each(readVectors<{ name: string; text: string; featureLevel?: number; steps: Step[] }>("client-scenarios"))(
+it.each(readVectors<{ name: string; text: string; steps: Step[] }>("client-scenarios"))(
   "$name",
-  async ({ text, featureLevel = 1, steps }) => {
+  async ({ text, steps }) => {
     const cluster = new FakeCluster(text);
     cluster.latencyMillis = 0;
-    cluster.featureLevel = featureLevel;
     const runner = new ScenarioRunner(cluster, await cluster.openDocument());
     cluster.isScripted = cluster.ignoresSubmissions = true;
     for (const step of steps) await runner.runStep(step);

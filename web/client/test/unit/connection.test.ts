@@ -123,25 +123,23 @@ describe("reconnecting", () => {
     expect([cluster.log.getText(), document.status, cluster.snapshotCount]).toEqual(["A\n", "saved", 1]);
   });
 
-  it.for([
-    { featureLevel: 1, millis: 2300, expectedStatuses: ["saving", "offline", "saving", "saved"] },
-    { featureLevel: 2, millis: 1000, expectedStatuses: ["saving", "saved"] },
-  ])(
-    "leaves a silent gateway within $millis ms at level $featureLevel",
-    async ({ featureLevel, millis, expectedStatuses }) => {
-      const cluster = new FakeCluster("\n");
-      cluster.featureLevel = featureLevel;
-      const document = await cluster.openDocument();
-      await advanceTime(600);
-      const statuses = recordEvents(document, "status");
-      const silent = cluster.getConnection(document);
-      silent.dropsOutput = silent.holdsInput = true;
-      void document.submit(insertAt(0, "A"));
-      await advanceTime(millis);
-      expect(statuses).toEqual(expectedStatuses);
-      expect(cluster.getConnection(document).url).not.toBe(silent.url);
-    },
-  );
+  it("leaves a silent gateway within 1 s", async () => {
+    const cluster = new FakeCluster("\n");
+    const document = await cluster.openDocument();
+    await advanceTime(600);
+    const statuses = recordEvents(document, "status");
+    const silent = cluster.getConnection(document);
+    silent.dropsOutput = silent.holdsInput = true;
+    void document.submit(insertAt(0, "A"));
+    await advanceTime(1000);
+    expect(statuses).toEqual(["saving", "saved"]);
+    expect(cluster.getConnection(document).url).not.toBe(silent.url);
+  });
+
+  it("refuses a cluster below feature level 4", async () => {
+    const cluster = Object.assign(new FakeCluster("\n"), { featureLevel: 3 });
+    await expect(cluster.openDocument()).rejects.toMatchObject({ code: "unsupported_protocol" });
+  });
 
   it("leaves a gateway that sends heartbeats but receives nothing", async () => {
     const cluster = new FakeCluster("\n");

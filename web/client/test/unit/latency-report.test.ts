@@ -4,9 +4,8 @@ import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fa
 useFakeTimers();
 
 /** Types once, and twice more while the age rule holds edits back. The gateway is stalled for the first 400 ms. */
-async function typeDuringStall(featureLevel: number): Promise<FakeCluster> {
+async function typeDuringStall(): Promise<FakeCluster> {
   const cluster = new FakeCluster("\n");
-  cluster.featureLevel = featureLevel;
   const document = await cluster.openDocument();
   const [connection] = cluster.connections;
   connection!.holdsInput = true;
@@ -20,7 +19,7 @@ async function typeDuringStall(featureLevel: number): Promise<FakeCluster> {
 }
 
 it("reports each keystroke of a composed edit, at the latest with the next ping", async () => {
-  const [first, second, ...others] = (await typeDuringStall(3)).latencyReports;
+  const [first, second, ...others] = (await typeDuringStall()).latencyReports;
 
   expect(others).toEqual([]);
   expect(first!.keystrokeMicros).toEqual([first!.roundTripMicros]);
@@ -29,8 +28,4 @@ it("reports each keystroke of a composed edit, at the latest with the next ping"
     clientSeq: 2,
     keystrokeMicros: [acknowledgedAtMicros - 300_000, acknowledgedAtMicros - 350_000],
   });
-});
-
-it("sends no report below feature level 3", async () => {
-  expect((await typeDuringStall(2)).latencyReports).toEqual([]);
 });

@@ -5,8 +5,8 @@ import { advanceTime, FakeCluster, insertAt, recordEvents, useFakeTimers } from 
 
 useFakeTimers();
 
-async function openTwoUsers(text: string, featureLevel = 3) {
-  const cluster = Object.assign(new FakeCluster(text), { featureLevel });
+async function openTwoUsers(text: string) {
+  const cluster = new FakeCluster(text);
   return { cluster, alice: await cluster.openDocument(), bob: await cluster.openDocument({ user: "bob" }) };
 }
 
@@ -36,21 +36,6 @@ it("does not list the author of an entry who is not present", async () => {
   cluster.appendRemoteEdit(insertAt(0, "R"));
   await advanceTime(20);
   expect([alice.getText(), alice.getParticipants()]).toEqual(["RBab\n", []]);
-});
-
-it("forgets a participant who left while this client was offline, and keeps the others, at level 2", async () => {
-  const { cluster, alice, bob } = await openTwoUsers("ab\n", 2);
-  const carol = await cluster.openDocument({ user: "carol" });
-  bob.setSelection(0);
-  carol.setSelection(0);
-  await advanceTime(20);
-  alice.disconnect();
-  void bob.submit(insertAt(0, "B"));
-  await advanceTime(20);
-  bob.close();
-  alice.reconnect();
-  await advanceTime(22_000);
-  expect(alice.getParticipants()).toMatchObject([{ user: "carol" }]);
 });
 
 it("moves a typist's cursor without presence messages", async () => {
@@ -109,32 +94,6 @@ it("sends at most two updates a second", async () => {
     await advanceTime(19);
   }
   expect(cluster.getConnection(bob).receivedTypes.filter((type) => type === 3)).toHaveLength(4);
-});
-
-it("introduces itself to a newcomer at level 2", async () => {
-  const cluster = Object.assign(new FakeCluster("ab\n"), { featureLevel: 2 });
-  (await cluster.openDocument()).setSelection(1);
-  await advanceTime(5000);
-  const bob = await cluster.openDocument({ user: "bob" });
-  bob.setSelection(0);
-  await advanceTime(1100);
-  expect(bob.getParticipants()).toMatchObject([{ user: "alice", selection: { anchor: 1, head: 1 } }]);
-});
-
-it("keeps an idle participant, and forgets one that left or went silent, at level 2", async () => {
-  const { cluster, alice, bob } = await openTwoUsers("ab\n", 2);
-  const carol = await cluster.openDocument({ user: "carol" });
-  bob.setSelection(0);
-  carol.setSelection(0);
-  await advanceTime(200_000);
-  expect(alice.getParticipants()).toHaveLength(2);
-  cluster.getConnection(alice).sendPresence(cluster.getConnection(bob), false);
-  bob.close();
-  carol.close();
-  await advanceTime(20);
-  expect(alice.getParticipants()).toMatchObject([{ user: "carol" }]);
-  await advanceTime(84_000);
-  expect(alice.getParticipants()).toEqual([]);
 });
 
 it("reports its selection again after its previous gateway reports its departure", async () => {

@@ -39,9 +39,9 @@ class Typist {
 }
 
 /** Returns whether each typist's text is contiguous after typing at one index, with disconnects and lost bridges. */
-async function typeAtOneIndex(seed: number, featureLevel: number): Promise<boolean> {
+async function typeAtOneIndex(seed: number): Promise<boolean> {
   const random = new RandomEdits(TEST_SEED + seed);
-  const cluster = Object.assign(new FakeCluster("[]\n"), { featureLevel, latencyMillis: 15 + random.drawInteger(135) });
+  const cluster = Object.assign(new FakeCluster("[]\n"), { latencyMillis: 15 + random.drawInteger(135) });
   const typists: Typist[] = [];
   for (const alphabet of ALPHABETS) typists.push(new Typist(await cluster.openDocument({ user: alphabet }), alphabet));
   for (let keyIndex = 0; keyIndex < 60; keyIndex++) {
@@ -60,13 +60,7 @@ async function typeAtOneIndex(seed: number, featureLevel: number): Promise<boole
 }
 
 it.each(SEEDS)("keeps each typist's text contiguous, with seed %i", async (seed) => {
-  expect(await typeAtOneIndex(seed, 2)).toBe(true);
-});
-
-it("converges, but shuffles the text, at feature level 1", async () => {
-  const outcomes: boolean[] = [];
-  for (const seed of SEEDS) outcomes.push(await typeAtOneIndex(seed, 1));
-  expect(outcomes).toContain(false);
+  expect(await typeAtOneIndex(seed)).toBe(true);
 });
 
 it("sends neither an undo nor the typing after its insert as a continuation", async () => {
@@ -86,7 +80,7 @@ it.each([
   { formatVersion: 1, expectedText: "aXb\n" },
 ] as const)("recovers a record of format $formatVersion with its flags", async ({ formatVersion, expectedText }) => {
   const cluster = new FakeCluster("\n");
-  cluster.featureLevel = formatVersion;
+  cluster.featureLevel = 4;
   const sharedStore = new MemoryStore();
   const store = sharedStore.openTab();
   const document = await cluster.openDocument({ store });

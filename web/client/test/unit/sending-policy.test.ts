@@ -21,7 +21,6 @@ type ByteRange = [start: number, end?: number];
 
 interface Scenario {
   name: string;
-  featureLevel?: number;
   isOpen?: boolean;
   answersPings?: boolean;
   steps: Record<string, unknown>[];
@@ -158,13 +157,7 @@ class ScenarioRunner extends SeededRuntime implements Platform {
       .writeVarint(this.#hasContent ? this.#document.seq : 1)
       .writeString("")
       .writeBoolean(!this.#hasContent);
-    this.#sendMessage(
-      16,
-      fields
-        .writeVarint(this.scenario.featureLevel ?? 2)
-        .writeVarint(1)
-        .writeVarint(snapshotOffset),
-    );
+    this.#sendMessage(16, fields.writeVarint(4).writeVarint(1).writeVarint(snapshotOffset));
   }
 
   #sendSnapshotPart(text: string, range: ByteRange): void {
@@ -186,7 +179,12 @@ class ScenarioRunner extends SeededRuntime implements Platform {
   }
 
   #recordMessage(socket: ScriptedSocket, reader: ByteReader): void {
-    const type = reader.readByte();
+    let type = reader.readByte();
+    // Latency reports precede the message.
+    for (; type === 15; type = reader.readByte()) {
+      reader.readBytes();
+      if (reader.position === reader.view.byteLength) return;
+    }
     reader.readFieldEnd();
     if (type === 1) this.#recordAction(socket, describeOpen(reader));
     if (type === 2) this.#recordAction(socket, `SUBMIT ${this.#describeSubmit(readSubmit(reader))}`);

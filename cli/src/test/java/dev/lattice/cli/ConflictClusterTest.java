@@ -117,12 +117,12 @@ class ConflictClusterTest {
     }
 
     @Test
-    void storesMarksButNoWordings() throws Exception {
+    void storesMarks() throws Exception {
         cluster.createDocument("marks", "{\"text\":\"Pay 300500 now\"}");
         String range = "{\"seq\":1,\"start\":6,\"end\":8,";
-        String wordings = "\"wordings\":[{\"user\":\"carol\",\"content\":{\"ops\":[{\"insert\":\"5\"}]}}]}";
 
-        assertThat(getCode("PUT", "marks/conflicts/1", range + wordings)).isEmpty();
+        assertThat(getCode("PUT", "marks/conflicts/1", range + "\"users\":[\"carol\"]}"))
+                .isEmpty();
         assertThat(getCode("PUT", "marks/conflicts/2", range + "\"users\":[\"bob\"]}"))
                 .isEmpty();
         assertThat(cluster.sendRequest("GET", "marks/conflicts", "").body()).hasToString("""

@@ -4,7 +4,6 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
@@ -105,8 +104,7 @@ public final class DocumentClient {
         copy.applyLocalEdit(edit);
         long seenSeq = seenVersions.recordEdit(
                 environment.loop().getNanoTime(), getSeq(), followsOwnTyping(edit.getBaseLength()));
-        long clientSeq = pendingEdits.add(
-                new DeclaredEdit(edit, getSeq(), seenSeq), Feature.CONTINUATIONS.isEnabledAt(featureLevel));
+        long clientSeq = pendingEdits.add(new DeclaredEdit(edit, getSeq(), seenSeq));
         sender.recordKeystroke();
         presence.handleLocalChange(edit);
         sender.sendDueEdits();
@@ -200,8 +198,14 @@ public final class DocumentClient {
         if (generation == 0 && !opened.sendsSnapshot()) {
             throw new MalformedDataException("The first OPENED announces no snapshot");
         }
+        if (opened.featureLevel() < FeatureLevel.LOWEST) {
+            throw new ClientException(
+                    ErrorCode.UNSUPPORTED_PROTOCOL.getWireName(),
+                    "The cluster has featureLevel=%d, but this client needs %d"
+                            .formatted(opened.featureLevel(), FeatureLevel.LOWEST));
+        }
         if (!pendingEdits.canSendAt(opened.featureLevel())) {
-            // This gateway has not learned of the cluster's level yet, and a flag or a declaration cannot be withdrawn.
+            // This gateway has not learned of the cluster's level yet, and a declaration cannot be withdrawn.
             connection.abandon("Pending edits need more than featureLevel=" + opened.featureLevel());
             return;
         }
@@ -209,7 +213,6 @@ public final class DocumentClient {
         role = opened.role();
         featureLevel = opened.featureLevel();
         pendingEdits.handleOpened(featureLevel);
-        presence.handleOpened(Feature.PRESENCE_LISTS.isEnabledAt(featureLevel));
         stream.setAuthor(user, clientId);
         sender.stop();
         catchUpSeq = NOT_CATCHING_UP;

@@ -186,8 +186,8 @@ final class EditSender {
     }
 
     private void handleTimeout(GatewayConnection target) {
-        // The answer may be behind a download, and a gateway without parts does not report the progress of an upload.
-        if (target.isReceivingParts() || target.isReadingPaused() || (upload != null && !target.supportsParts())) {
+        // The answer may be behind a download.
+        if (target.isReceivingParts() || target.isReadingPaused()) {
             recordProgress();
             return;
         }

@@ -1,7 +1,6 @@
 package dev.lattice.client;
 
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
@@ -33,7 +32,6 @@ final class GatewayConnection implements ClientTransport.Listener {
     }
 
     private static final long IDLE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
-    private static final long ACTIVE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SILENCE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
     /** A timer that is this late shows that the process was stalled, and may not have read what arrived meanwhile. */
@@ -54,9 +52,6 @@ final class GatewayConnection implements ClientTransport.Listener {
     private long lastSentNanos;
     private boolean readingPaused;
     private boolean upgraded;
-    private boolean supportsParts;
-    private boolean acceptsReports;
-    private boolean hasStableInterval;
     /** Latency reports that travel with the next message. */
     private @Nullable ByteWriter queuedReports;
 
@@ -118,11 +113,6 @@ final class GatewayConnection implements ClientTransport.Listener {
         return readingPaused;
     }
 
-    /** Returns whether the gateway accepts {@code SUBMIT_PART} and answers {@code PING}. */
-    boolean supportsParts() {
-        return supportsParts;
-    }
-
     /** Returns whether a page of entries has arrived in part. Only silence ends such a transfer. */
     boolean isReceivingParts() {
         return receivingParts;
@@ -151,12 +141,11 @@ final class GatewayConnection implements ClientTransport.Listener {
         socket.send(writer.toByteArray());
     }
 
-    /** Sends {@code report} with the next message, if the gateway accepts reports. */
+    /** Sends {@code report} with the next message. */
     void queueReport(Encodable report) {
-        if (acceptsReports) {
-            queuedReports = queuedReports == null ? new ByteWriter() : queuedReports;
-            report.writeTo(queuedReports);
-        }
+
+        queuedReports = queuedReports == null ? new ByteWriter() : queuedReports;
+        report.writeTo(queuedReports);
     }
 
     /** Silence is not detected while reading is paused. */
@@ -234,9 +223,6 @@ final class GatewayConnection implements ClientTransport.Listener {
         if (reader.getBuffer()[reader.getPosition()] == ServerMessage.Edits.TYPE) {
             reader.skipBytes(1);
             ByteReader fields = reader.readDelimited();
-            if (!hasStableInterval) {
-                setHeartbeatInterval(ACTIVE_HEARTBEAT_INTERVAL_NANOS);
-            }
             handler.onEntries(this, fields.readVarint(), fields.readVarint32(), fields);
             return;
         }
@@ -248,11 +234,8 @@ final class GatewayConnection implements ClientTransport.Listener {
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
         } else if (message instanceof ServerMessage.TokenAccepted accepted) {
             downgraded |= accepted.role().equals(DocumentClient.VIEWER_ROLE);
-        } else if (message instanceof ServerMessage.Opened opened) {
+        } else if (message instanceof ServerMessage.Opened) {
             roundTripNanos = Math.min(handshakeNanos, loop.getNanoTime() - lastSentNanos);
-            acceptsReports = Feature.LATENCY_REPORTS.isEnabledAt(opened.featureLevel());
-            hasStableInterval = Feature.STABLE_HEARTBEAT_INTERVAL.isEnabledAt(opened.featureLevel());
-            supportsParts = Feature.TRANSFER_PARTS.isEnabledAt(opened.featureLevel());
         }
         if (message != null) {
             handler.onMessage(this, message);

@@ -179,8 +179,6 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
             if (connection == race.getCandidate() && message instanceof ServerMessage.Opened opened) {
                 activateCandidate(connection, opened);
             }
-        } else if (message instanceof ServerMessage.Move) {
-            handleRoute(ServerMessage.Route.MOVE_ANYWHERE);
         } else if (message instanceof ServerMessage.Route route) {
             handleRoute(route);
         } else {
@@ -206,7 +204,7 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
 
     @Override
     public void onSlowEdit() {
-        if (active != null && !isLeaving() && active.supportsParts()) {
+        if (active != null && !isLeaving()) {
             if (probe == null) {
                 probe = new GatewayProbe(loop, active, this);
             }

@@ -3,21 +3,17 @@ package dev.lattice.client;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Participant;
-import dev.lattice.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** The selections of other participants, kept in the coordinates of the last applied entry. */
 final class ParticipantTracker {
-    static final int MAX_PARTICIPANT_COUNT = 10_000;
+    private static final int MAX_PARTICIPANT_COUNT = 10_000;
     static final int UNMOVED = -1;
     private static final int RECENT_ENTRY_COUNT = 1024;
-    private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private record RecentEntry(long seq, Participant.Key author, Delta delta) {}
 
@@ -30,7 +26,6 @@ final class ParticipantTracker {
 
         int anchor;
         int head;
-        long lastSeenNanos;
         boolean isListed;
 
         Selection(Participant.Key key) {
@@ -53,16 +48,9 @@ final class ParticipantTracker {
         }
     }
 
-    private final EventLoop loop;
-    private final BooleanSupplier receivesList;
     private final Map<Participant.Key, Selection> selections = new LinkedHashMap<>();
     private final ArrayDeque<RecentEntry> recentEntries = new ArrayDeque<>();
     private long seq;
-
-    ParticipantTracker(EventLoop loop, BooleanSupplier receivesList) {
-        this.loop = loop;
-        this.receivesList = receivesList;
-    }
 
     /** Returns where {@code edit} leaves its author's cursor, or {@link #UNMOVED} if it changes no text. */
     static int findAuthorCursor(Delta edit) {
@@ -85,10 +73,6 @@ final class ParticipantTracker {
         }
         recentEntries.addLast(recentEntry);
         selections.values().forEach(selection -> selection.applyEntry(recentEntry));
-        Selection author = selections.get(recentEntry.author());
-        if (author != null) {
-            author.lastSeenNanos = loop.getNanoTime();
-        }
     }
 
     void startList() {
@@ -100,23 +84,19 @@ final class ParticipantTracker {
         selections.values().removeIf(selection -> !selection.isListed);
     }
 
-    /** Returns whether {@code participant} was unknown. A selection older than the recent entries is approximate. */
-    boolean updateParticipant(Participant participant) {
+    /** A selection older than the recent entries is approximate. */
+    void updateParticipant(Participant participant) {
         Participant.Key key = participant.getKey();
         if (!participant.present()) {
             selections.remove(key);
-            return false;
+            return;
         }
         boolean unknown = !selections.containsKey(key);
-        if (unknown) {
-            removeExpiredParticipants();
-            if (selections.size() >= MAX_PARTICIPANT_COUNT) {
-                return false;
-            }
+        if (unknown && selections.size() >= MAX_PARTICIPANT_COUNT) {
+            return;
         }
         Selection selection = selections.computeIfAbsent(key, Selection::new);
         selection.name = participant.name();
-        selection.lastSeenNanos = loop.getNanoTime();
         selection.isListed = true;
         if (unknown || participant.seq() >= Math.max(selection.seq, seq - recentEntries.size())) {
             selection.seq = participant.seq();
@@ -124,12 +104,11 @@ final class ParticipantTracker {
             selection.head = Math.min(participant.head(), Schema.MAX_DOCUMENT_LENGTH);
             recentEntries.forEach(selection::applyEntry);
         }
-        return unknown;
     }
 
     /** Returns the selections in the local copy, which has {@code pendingEdits} and {@code localLength}. */
     List<Participant> getParticipants(List<Delta> pendingEdits, int localLength) {
-        removeExpiredParticipants();
+
         var participants = new ArrayList<Participant>();
         selections.forEach((key, selection) -> participants.add(new Participant(
                 key.user(),
@@ -148,12 +127,5 @@ final class ParticipantTracker {
             index = edit.transformPosition(index, true);
         }
         return Math.min(index, localLength - 1);
-    }
-
-    private void removeExpiredParticipants() {
-        if (!receivesList.getAsBoolean()) {
-            long nowNanos = loop.getNanoTime();
-            selections.values().removeIf(selection -> nowNanos - selection.lastSeenNanos > EXPIRY_NANOS);
-        }
     }
 }

@@ -63,24 +63,19 @@ final class PendingEdits {
     private final TypingRun typingRun = new TypingRun();
     private long lastClientSeq;
     private boolean sendsDeclarations;
-    private boolean sendsOriginals;
 
     void handleOpened(int featureLevel) {
         sendsDeclarations = Feature.DECLARATIONS.isEnabledAt(featureLevel);
-        sendsOriginals = !sendsDeclarations && Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel);
     }
 
-    /** Returns whether a connection at {@code featureLevel} can send these edits without losing a flag or a declaration. */
+    /** Returns whether a connection at {@code featureLevel} can send these edits without losing a declaration. */
     boolean canSendAt(int featureLevel) {
-        if (sendsDeclarations && !edits.isEmpty()) {
-            return Feature.DECLARATIONS.isEnabledAt(featureLevel);
-        }
-        return Feature.CONTINUATIONS.isEnabledAt(featureLevel) || edits.stream().noneMatch(edit -> edit.continuation);
+        return !sendsDeclarations || edits.isEmpty() || Feature.DECLARATIONS.isEnabledAt(featureLevel);
     }
 
     ClientMessage.Submit createSubmit(Edit edit, long baseSeq, long attempt) {
         byte[] delta = DeltaCodec.encode(edit.delta);
-        byte[] original = sendsOriginals ? edit.original : NO_BYTES;
+        byte[] original = sendsDeclarations ? NO_BYTES : edit.original;
         byte[] declaration = sendsDeclarations ? edit.declared.encodeDeclaration(edit.delta) : NO_BYTES;
         byte[] payload = new ByteWriter(delta.length + original.length + declaration.length)
                 .writeRaw(delta)
@@ -138,9 +133,9 @@ final class PendingEdits {
      * server may already hold a sent one, and would drop the addition as a duplicate. A composed edit has the
      * flag of its first insert, so a continuation takes no insert that starts another run.
      */
-    long add(DeclaredEdit declared, boolean mayContinue) {
+    long add(DeclaredEdit declared) {
         Delta delta = declared.delta();
-        boolean continuation = typingRun.recordEdit(delta) && mayContinue;
+        boolean continuation = typingRun.recordEdit(delta);
         Edit last = edits.isEmpty() ? null : edits.get(edits.size() - 1);
         if (last != null && last.sendCount == 0 && !last.isSealed) {
             boolean hasInsert = last.delta.getInsertedLength() > 0;
@@ -188,12 +183,12 @@ final class PendingEdits {
     /** Seals the last edit if {@code entry}, which follows {@code seq}, may conflict with a pending edit. */
     private void sealLastEdit(long seq, Delta entry) {
         Edit last = edits.get(edits.size() - 1);
-        if (last.isSealed || (last.sendCount > 0 && !sendsOriginals)) {
+        if (last.isSealed || (last.sendCount > 0 && sendsDeclarations)) {
             return;
         }
-        last.isSealed = isNearAnyEdit(entry, sendsOriginals ? ORIGINAL_DISTANCE : SEALING_DISTANCE);
+        last.isSealed = isNearAnyEdit(entry, sendsDeclarations ? SEALING_DISTANCE : ORIGINAL_DISTANCE);
         // If the owner already has a sent edit, it has received that edit untransformed, and needs no original.
-        if (last.isSealed && sendsOriginals) {
+        if (last.isSealed && !sendsDeclarations) {
             last.original = encodeOriginal(seq);
         }
     }

@@ -5,10 +5,8 @@ import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.EventLoop;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of a client and of the other participants. All indexes refer to the client's local copy. */
@@ -19,11 +17,7 @@ public final class Presence {
     private final SelectionPublisher.Sender sender;
     private final @Nullable ParticipantTracker tracker;
 
-    /** Without a tracker or a list, a client that announces its selection still has to answer each newcomer. */
-    private final Set<Participant.Key> untrackedParticipants = new HashSet<>();
-
     private @Nullable SelectionPublisher publisher;
-    private boolean receivesList;
     private boolean closed;
 
     Presence(
@@ -35,8 +29,7 @@ public final class Presence {
         this.copy = copy;
         this.pendingEdits = pendingEdits;
         this.sender = sender;
-        this.tracker =
-                environment.settings().tracksPresence() ? new ParticipantTracker(loop, () -> receivesList) : null;
+        this.tracker = environment.settings().tracksPresence() ? new ParticipantTracker() : null;
     }
 
     /** Announces the selection. It follows later edits by itself. Before the first call, nothing is announced. */
@@ -47,7 +40,7 @@ public final class Presence {
             return;
         }
         if (publisher == null) {
-            publisher = new SelectionPublisher(loop, pendingEdits, sender, () -> receivesList);
+            publisher = new SelectionPublisher(loop, pendingEdits, sender);
         }
         publisher.setSelection(anchor, head);
     }
@@ -58,10 +51,6 @@ public final class Presence {
             throw new IllegalStateException("getParticipants requires the setting tracksPresence=true");
         }
         return tracker.getParticipants(pendingEdits.getDeltas(), copy.getLength());
-    }
-
-    void handleOpened(boolean newReceivesList) {
-        receivesList = newReceivesList;
     }
 
     void handleSnapshot(long seq) {
@@ -103,28 +92,14 @@ public final class Presence {
                 if (!participant.present() || participant.needsReport()) {
                     announceSelection();
                 }
-            } else if (updateParticipant(participant) && publisher != null && !receivesList) {
-                publisher.scheduleIntroduction();
+            } else if (tracker != null) {
+                tracker.updateParticipant(participant);
             }
         }
         if (tracker != null && message.endsList()) {
             tracker.endList();
         }
         return tracker != null;
-    }
-
-    /** Returns whether {@code participant} has just arrived. */
-    private boolean updateParticipant(Participant participant) {
-        if (tracker != null) {
-            return tracker.updateParticipant(participant);
-        }
-        Participant.Key key = participant.getKey();
-        if (receivesList || !participant.present()) {
-            untrackedParticipants.remove(key);
-            return false;
-        }
-        return untrackedParticipants.size() < ParticipantTracker.MAX_PARTICIPANT_COUNT
-                && untrackedParticipants.add(key);
     }
 
     void announceSelection() {

@@ -4,7 +4,6 @@ import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** Follows the client's own selection through edits, and announces it at the rate that the protocol allows. */
 final class SelectionPublisher {
@@ -14,15 +13,10 @@ final class SelectionPublisher {
     }
 
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
-
-    /** Without a list every client answers a newcomer, so the answers are at most this frequent. */
-    private static final long INTRODUCTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final EventLoop loop;
     private final PendingEdits pendingEdits;
     private final Sender sender;
-    private final BooleanSupplier receivesList;
     private final DeadlineTimer timer;
     private long earliestSendNanos;
     private int anchor = -1;
@@ -31,11 +25,10 @@ final class SelectionPublisher {
     /** Whether others will misplace the selection once the pending edits are logged. */
     private boolean isReportApproximate;
 
-    SelectionPublisher(EventLoop loop, PendingEdits pendingEdits, Sender sender, BooleanSupplier receivesList) {
+    SelectionPublisher(EventLoop loop, PendingEdits pendingEdits, Sender sender) {
         this.loop = loop;
         this.pendingEdits = pendingEdits;
         this.sender = sender;
-        this.receivesList = receivesList;
         this.timer = new DeadlineTimer(loop, this::publishSelection);
     }
 
@@ -64,10 +57,6 @@ final class SelectionPublisher {
         timer.scheduleBy(earliestSendNanos);
     }
 
-    void scheduleIntroduction() {
-        timer.scheduleBy(earliestSendNanos - MIN_INTERVAL_NANOS + INTRODUCTION_INTERVAL_NANOS);
-    }
-
     void close() {
         timer.cancel();
     }
@@ -82,9 +71,6 @@ final class SelectionPublisher {
         long nowNanos = loop.getNanoTime();
         earliestSendNanos = nowNanos + MIN_INTERVAL_NANOS;
         isReportApproximate = !pendingEdits.isEmpty();
-        if (!receivesList.getAsBoolean()) {
-            timer.scheduleBy(nowNanos + KEEPALIVE_INTERVAL_NANOS);
-        }
         sender.sendSelection(getConfirmedIndex(anchor), getConfirmedIndex(head));
     }
 

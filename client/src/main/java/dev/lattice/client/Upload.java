@@ -83,15 +83,11 @@ final class Upload {
     /** Sends what the window allows. Each attempt ends with a part that reaches the end, which may be empty. */
     void sendParts(GatewayConnection connection, long attempt) {
         while (submittedAttempt != attempt && (sentBytes < sendLimitBytes || sentBytes == totalBytes)) {
-            if (connection.supportsParts()) {
-                int offset = sentBytes;
-                sentBytes = Math.min(totalBytes, offset + Limits.PART_BYTES);
-                byte[] part = Arrays.copyOfRange(edit.delta(), offset, sentBytes);
-                connection.send(new ClientMessage.SubmitPart(id, totalBytes, offset, createSubmit(attempt, part)));
-            } else {
-                sentBytes = totalBytes;
-                connection.send(createSubmit(attempt, edit.delta()));
-            }
+
+            int offset = sentBytes;
+            sentBytes = Math.min(totalBytes, offset + Limits.PART_BYTES);
+            byte[] part = Arrays.copyOfRange(edit.delta(), offset, sentBytes);
+            connection.send(new ClientMessage.SubmitPart(id, totalBytes, offset, createSubmit(attempt, part)));
             submittedAttempt = sentBytes == totalBytes ? attempt : NO_ATTEMPT;
         }
     }

@@ -62,21 +62,12 @@ class ClientConnectionTest {
 
     @Test
     void leavesSilentGatewayAfterAnnouncedIntervalPlusMargin() {
-        fixture.featureLevel = 2;
         FakeSocket idle = fixture.openDocument("\n");
         fixture.advanceMillis(5400);
         assertThat(idle.closed).isFalse();
         fixture.advanceMillis(100);
         assertThat(idle.closed).isTrue();
         assertThat(fixture.client.getStatus()).isEqualTo(ClientStatus.OFFLINE);
-
-        FakeSocket active = fixture.waitForOpenMessage();
-        active.deliverMessages(fixture.createOpened(1, false));
-        fixture.deliverEntries(REMOTE_ENTRY);
-        fixture.advanceMillis(1900);
-        assertThat(active.closed).isFalse();
-        fixture.advanceMillis(100);
-        assertThat(active.closed).isTrue();
     }
 
     @ParameterizedTest
@@ -109,9 +100,16 @@ class ClientConnectionTest {
 
     @Test
     void leavesGatewayThatSendsHeartbeatsButAnswersNoEdit() {
-        // At a higher level, the client would compare gateways and leave sooner.
-        fixture.featureLevel = 1;
         FakeSocket socket = fixture.openDocument("\n");
+        // Without answers to its pings, the client would compare gateways and leave sooner.
+        fixture.transport.observer = new FakeTransport.Observer() {
+            @Override
+            public void onSend(FakeSocket target, ClientMessage message) {
+                if (message instanceof ClientMessage.Ping ping) {
+                    fixture.loop.execute(() -> target.deliverMessages(new ServerMessage.Pong(ping.id())));
+                }
+            }
+        };
         fixture.submit(Delta.insertAt(0, "A"));
 
         fixture.advanceWithHeartbeats(6900);
@@ -120,6 +118,15 @@ class ClientConnectionTest {
 
         assertThat(socket.closed).isTrue();
         assertThat(fixture.waitForOpenMessage().gatewayUrl).isNotEqualTo(socket.gatewayUrl);
+    }
+
+    @Test
+    void stopsOnClusterBelowLowestLevel() {
+        fixture.featureLevel = 3;
+
+        fixture.openDocument("\n");
+
+        assertThat(fixture.client.getStatus()).isEqualTo(ClientStatus.ERROR);
     }
 
     @Test
@@ -265,7 +272,7 @@ class ClientConnectionTest {
     @Test
     void moveKeepsOldConnectionUntilNewOneOpensAndSkipsRepeatedEntries() {
         FakeSocket old = fixture.openDocument("\n");
-        old.deliverMessages(new ServerMessage.Move());
+        old.deliverMessages(ServerMessage.Route.MOVE_ANYWHERE);
         FakeSocket next = fixture.waitForOpenMessage();
         assertThat(next.gatewayUrl).isNotEqualTo(old.gatewayUrl);
         assertThat(next.getOpenMessage().acceptsSnapshot()).isFalse();
@@ -292,7 +299,7 @@ class ClientConnectionTest {
         FakeSocket old = fixture.openDocument("\n");
         fixture.transport.refusingGateways.addAll(GATEWAYS.subList(1, 3));
 
-        old.deliverMessages(new ServerMessage.Move());
+        old.deliverMessages(ServerMessage.Route.MOVE_ANYWHERE);
         fixture.advanceMillis(5000);
 
         assertThat(old.closed).isFalse();
@@ -502,7 +509,7 @@ class ClientConnectionTest {
     }
 
     private FakeSocket moveClient(FakeSocket socket) {
-        socket.deliverMessages(new ServerMessage.Move());
+        socket.deliverMessages(ServerMessage.Route.MOVE_ANYWHERE);
         FakeSocket next = fixture.waitForOpenMessage();
         next.deliverMessages(fixture.createOpened(1, false));
         return next;

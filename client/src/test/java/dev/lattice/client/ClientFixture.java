@@ -8,6 +8,7 @@ import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.testkit.SimulatedProcess;
@@ -109,8 +110,12 @@ final class ClientFixture implements DocumentListener {
         return transport.sockets.get(transport.sockets.size() - 1);
     }
 
+    /** Skips a newer connection that only compares gateways. */
     void deliverEntries(Entry... entries) {
-        getSocket()
+        transport.sockets.stream()
+                .filter(socket -> !socket.getMessages(ClientMessage.Open.class).isEmpty())
+                .reduce((older, newer) -> newer)
+                .orElseThrow()
                 .deliverMessages(new ServerMessage.Edits(
                         seq + 1, Stream.of(entries).map(Entry::toBytes).toList()));
     }

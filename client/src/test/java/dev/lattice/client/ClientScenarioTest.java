@@ -49,7 +49,7 @@ class ClientScenarioTest {
         private int checkedSubmitCount;
 
         void runScenario(JsonNode scenario) {
-            fixture.featureLevel = scenario.path("featureLevel").asInt(1);
+
             fixture.openDocument(scenario.required("text").textValue());
             for (JsonNode step : scenario.required("steps")) {
                 try {
@@ -86,7 +86,6 @@ class ClientScenarioTest {
                 case "resume" -> {
                     assertThat(fixture.waitForOpenMessage().getOpenMessage().seq())
                             .isEqualTo(getLong(value, "seq"));
-                    fixture.featureLevel = value.path("featureLevel").asInt(fixture.featureLevel);
                     deliverMessage(fixture.createOpened(getLong(value, "headSeq"), false));
                 }
                 case "expect" -> value.forEachEntry(this::checkExpectation);

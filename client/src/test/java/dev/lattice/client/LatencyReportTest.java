@@ -49,18 +49,6 @@ class LatencyReportTest {
         assertThat(socket.reports).hasSize(1);
     }
 
-    @Test
-    void sendsNoReportBelowFeatureLevel3() {
-        fixture.featureLevel = 2;
-        FakeSocket socket = fixture.openDocument("\n");
-        fixture.submit(KEYSTROKE);
-        acknowledgeEdit(socket, 1, KEYSTROKE);
-
-        fixture.submit(KEYSTROKE);
-
-        assertThat(socket.reports).isEmpty();
-    }
-
     private void acknowledgeEdit(FakeSocket socket, long clientSeq, Delta edit) {
         socket.deliverMessages(new ServerMessage.Edits(
                 clientSeq + 1, List.of(fixture.createOwnEntry(clientSeq, edit).toBytes())));

@@ -39,18 +39,14 @@ class PresenceTest {
     }
 
     @Test
-    void omitsItselfAndForgetsDepartedAndSilentParticipants() {
-        resumeAtLevel(2);
+    void omitsItselfAndForgetsDepartedParticipants() {
+
         deliverSelection(ClientFixture.USER, "client-1", true, 1, 0, 0);
         deliverSelection("bob", "remote", true, 1, 0, 0);
         deliverSelection("carol", "other", true, 1, 0, Integer.MAX_VALUE);
         deliverSelection("bob", "remote", false, 1, 0, 0);
         assertThat(presence.getParticipants())
                 .containsExactly(new Participant("carol", "other", "Name", true, 1, 0, 4));
-
-        fixture.advanceWithHeartbeats(61_000);
-
-        assertThat(presence.getParticipants()).isEmpty();
     }
 
     @Test
@@ -64,8 +60,8 @@ class PresenceTest {
     }
 
     @Test
-    void ownSelectionIsThrottledRepeatedAndAnnouncedToNewParticipants() {
-        resumeAtLevel(2);
+    void ownSelectionIsThrottled() {
+
         presence.setSelection(0, 0);
         fixture.advanceMillis(100);
         presence.setSelection(1, 1);
@@ -74,30 +70,7 @@ class PresenceTest {
         assertThat(socket.getMessages(SetPresence.class)).hasSize(1);
 
         fixture.advanceWithHeartbeats(21_000);
-        assertThat(socket.getMessages(SetPresence.class)).map(SetPresence::head).containsExactly(0, 2, 2);
-
-        deliverSelection("bob", "remote", true, 1, 0, 0);
-        fixture.advanceWithHeartbeats(500);
-        assertThat(socket.getMessages(SetPresence.class)).hasSize(3);
-        fixture.advanceWithHeartbeats(1000);
-        assertThat(socket.getMessages(SetPresence.class)).hasSize(4);
-    }
-
-    @Test
-    void clientWithoutTrackingAnswersEachNewcomerOnce() {
-        var untracked = new ClientFixture(ClientSettings.forGateways(ClientFixture.GATEWAYS));
-        untracked.featureLevel = 2;
-        FakeSocket untrackedSocket = untracked.openDocument("abcd\n");
-        untracked.client.getPresence().setSelection(0, 0);
-        untracked.advanceMillis(0);
-
-        for (String user : List.of("bob", "bob", "carol")) {
-            var participant = new Participant(user, "remote", "Name", true, 1, 0, 0);
-            untrackedSocket.deliverMessages(new ServerMessage.Presence(List.of(participant.toBytes())));
-            untracked.advanceWithHeartbeats(3000);
-        }
-
-        assertThat(untrackedSocket.getMessages(SetPresence.class)).hasSize(3);
+        assertThat(socket.getMessages(SetPresence.class)).map(SetPresence::head).containsExactly(0, 2);
     }
 
     @Test
@@ -139,13 +112,6 @@ class PresenceTest {
 
         assertThat(socket.getMessages(SetPresence.class))
                 .containsExactly(new SetPresence(1, 3, 3), new SetPresence(3, 5, 5));
-    }
-
-    private void resumeAtLevel(int featureLevel) {
-        fixture.featureLevel = featureLevel;
-        fixture.client.reconnect();
-        socket = fixture.waitForOpenMessage();
-        socket.deliverMessages(fixture.createOpened(1, false));
     }
 
     private void deliverSelection(String user, String clientId, boolean present, long seq, int anchor, int head) {

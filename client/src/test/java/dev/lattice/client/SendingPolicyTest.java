@@ -8,6 +8,7 @@ import dev.lattice.client.FakeTransport.FakeSocket;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import java.io.IOException;
@@ -54,7 +55,7 @@ class SendingPolicyTest {
         }
 
         void runScenario() {
-            fixture.featureLevel = scenario.path("featureLevel").asInt(2);
+            fixture.featureLevel = FeatureLevel.LOWEST;
             if (scenario.path("isOpen").asBoolean(true)) {
                 fixture.openDocument("\n");
             } else {

@@ -19,7 +19,6 @@ import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.GatewayIdentity;
-import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
@@ -35,7 +34,6 @@ public final class GatewayCore {
     private final UserQuotas quotas;
     private final RevocationList revocations = new RevocationList();
     private final UploadStore uploads;
-    private final ClusterLevel clusterLevel;
     private final ResumeTokens resumeTokens;
     private final StreamHub hub;
     private final GatewayHealth health;
@@ -52,8 +50,7 @@ public final class GatewayCore {
         authenticator = new Authenticator(loop, clock, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
         uploads = environment.uploads();
-        clusterLevel = environment.network().getClusterLevel();
-        health = new GatewayHealth(loop, router, clusterLevel, identity, this::setDegraded);
+        health = new GatewayHealth(loop, router, identity, this::setDegraded);
         resumeTokens = new ResumeTokens(settings.resumeSecret());
         latency = new LatencyMonitor(loop, environment.metrics().latency);
         hub = new StreamHub(new StreamContext(
@@ -66,7 +63,7 @@ public final class GatewayCore {
                 quotas,
                 resumeTokens,
                 environment.metrics(),
-                clusterLevel,
+                environment.network().getClusterLevel(),
                 new ClientRoutes(router, health, identity, loop::getRandom),
                 health.getBatchDelay(),
                 environment.budget(),
@@ -131,10 +128,6 @@ public final class GatewayCore {
 
     public TimerWheel getWheel() {
         return wheel;
-    }
-
-    public ClusterLevel getClusterLevel() {
-        return clusterLevel;
     }
 
     public RequestClient getRequests() {

@@ -7,20 +7,15 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.history.Author;
-import dev.lattice.protocol.link.GatewayIdentity;
 import java.time.Duration;
-import java.util.Collections;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthorNameTest {
     private static final Author ALICE = new Author("alice", "Name of alice");
 
-    @ParameterizedTest
-    @CsvSource({"2, 0", "3, 1", "4, 2"})
-    void sendsNameOncePerAttemptOrAtLevel3OncePerConnection(int featureLevel, int expectedCount) {
-        var cluster = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), featureLevel);
+    @Test
+    void sendsNameOncePerAttempt() {
+        var cluster = new GatewayFixture();
         FakeConnection alice = cluster.openEditor("alice");
 
         alice.submitInsert(1, 1, "x");
@@ -28,7 +23,7 @@ class AuthorNameTest {
         alice.submitInsert(3, 2, "z");
         cluster.runMillis(50);
 
-        assertThat(cluster.first.authors).isEqualTo(Collections.nCopies(expectedCount, ALICE));
+        assertThat(cluster.first.authors).containsExactly(ALICE, ALICE);
     }
 
     @Test

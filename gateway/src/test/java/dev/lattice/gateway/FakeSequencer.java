@@ -191,9 +191,6 @@ public final class FakeSequencer {
                     log.entries.size(),
                     log.content.getChecksum(),
                     DeltaCodec.encode(log.content.toDelta()));
-        } else if (request instanceof DocumentRequest.NameAuthor name) {
-            authors.add(name.author());
-            return new DocumentResponse.Committed(0);
         } else if (request instanceof DocumentRequest.ReadEntries read) {
             return readEntries(log, read);
         } else if (request instanceof DocumentRequest.SubmitEdit edit) {

@@ -4,14 +4,12 @@ import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
 import static dev.lattice.gateway.GatewayFixture.selectByType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.List;
@@ -85,26 +83,15 @@ class PresenceTest {
     }
 
     @Test
-    void relaysCoalescedChangesAndDepartureAtLevelTwo() {
-        var relaying = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 2);
-        FakeConnection alice = relaying.openEditor("alice");
-        FakeConnection bob = relaying.openEditor("bob");
-        var remote = new Participant("carol", "remote", "Carol", true, 1, 0, 0);
+    void reportsOnlyLatestSelectionOfBatch() {
+        FakeConnection alice = fixture.openEditor("alice");
 
         IntStream.range(0, 5).forEach(index -> alice.sendToGateway(new ClientMessage.SetPresence(1, index, index)));
-        relaying.first.publish(DOCUMENT, id -> new OwnerMessage.Presence(id, List.of(remote.toBytes())));
-        relaying.runMillis(200);
-        alice.disconnect();
-        relaying.runMillis(200);
+        fixture.runMillis(200);
 
-        byte[] latest = new Participant("alice", "client-1", "Name of alice", true, 1, 4, 4).toBytes();
-        byte[] departure = new Participant("alice", "client-1", "Name of alice", false, 0, 0, 0).toBytes();
-        assertThat(bob.received.getAll(ServerMessage.Presence.class).stream()
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.PresenceChanges.class).stream()
                         .flatMap(message -> message.participants().stream()))
-                .containsExactly(latest, remote.toBytes(), departure);
-        assertThat(selectByType(relaying.first.messages, GatewayMessage.Presence.class).stream()
-                        .flatMap(message -> message.participants().stream()))
-                .containsExactly(latest, departure);
+                .containsExactly(new Participant("alice", "client-1", "Name of alice", true, 1, 4, 4).toBytes());
     }
 
     @Test

@@ -26,6 +26,11 @@ public record Grant(
         return new Grant(user, name, documentId, role, history, expiresAtMillis, 0, notBeforeMillis);
     }
 
+    /** Returns the name that a write carries to the owner, or an empty string if it is the user's ID. */
+    public String getAuthorName() {
+        return name.equals(user) ? "" : name;
+    }
+
     public boolean canReadHistory() {
         return history || role == Role.ADMIN;
     }

@@ -4,9 +4,7 @@ import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.gateway.routing.RequestClient;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -15,7 +13,6 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
-import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
@@ -48,7 +45,6 @@ public final class ApiCall {
     private static final long BUSY_TIMEOUT_MILLIS = 5_000;
 
     private final RequestClient requests;
-    private final ClusterLevel clusterLevel;
     private final ResumeTokens resumeTokens;
     private final RandomGenerator random;
     private final LongSupplier clock;
@@ -73,7 +69,6 @@ public final class ApiCall {
             ByteChunks body,
             Job job) {
         this.requests = core.getRequests();
-        this.clusterLevel = core.getClusterLevel();
         this.resumeTokens = core.getResumeTokens();
         this.random = core.getRandom();
         this.clock = core::getWallClockMillis;
@@ -115,10 +110,6 @@ public final class ApiCall {
         return RequestKey.readFrom(new ByteReader(digest.digest()));
     }
 
-    boolean isEnabled(Feature feature) {
-        return clusterLevel.isEnabled(feature);
-    }
-
     String issueResumeToken(long generation, long seq) {
         return Base64.getUrlEncoder()
                 .encodeToString(resumeTokens.issueToken(grant.user(), getDocumentId(), generation, seq));
@@ -127,14 +118,12 @@ public final class ApiCall {
     /** Returns what an edit of this call carries to the owner for its conflict check. */
     Originals createOriginals(byte[] encoded, byte[] resumeToken) {
         long generation = findQueryNumber("generation", 1).orElse(0);
-        return isEnabled(Feature.CONFLICT_CHECKS)
-                ? new Originals(
-                        encoded, resumeTokens.findFirstReadableSeq(resumeToken, grant, getDocumentId(), generation))
-                : Originals.NONE;
+        return new Originals(
+                encoded, resumeTokens.findFirstReadableSeq(resumeToken, grant, getDocumentId(), generation));
     }
 
     String getAuthorName() {
-        return AuthorNames.selectName(clusterLevel, grant);
+        return grant.getAuthorName();
     }
 
     public Grant getGrant() {
@@ -252,8 +241,7 @@ public final class ApiCall {
     /** Like {@link #requestOwner}, for a step of a write. All of its attempts have one outcome. */
     <T extends DocumentResponse> CompletableFuture<T> requestWrite(DocumentRequest request, Class<T> responseType) {
         // An edit has an ID of its own, so a random key would only add a lookup to its latency.
-        if (!isEnabled(Feature.REQUEST_KEYS)
-                || (request instanceof DocumentRequest.SubmitEdit && !hasIdempotencyKey())) {
+        if (request instanceof DocumentRequest.SubmitEdit && !hasIdempotencyKey()) {
             return requestOwner(request, responseType);
         }
         byte[] encoded = addGeneration(request).toBytes();

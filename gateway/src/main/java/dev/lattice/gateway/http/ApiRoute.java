@@ -40,11 +40,6 @@ public record ApiRoute(
         return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, allNames);
     }
 
-    /** Returns whether the history may name the caller of a successful request. */
-    boolean namesAuthor() {
-        return method.matches("PUT|POST") && path.matches("/v1/documents/\\{id}(/edits|/restore|/freeze)?");
-    }
-
     /** Ignoring a misspelled parameter would answer another question than the caller asked. */
     void requireKnownParameters(Set<String> names) {
         for (String name : names) {

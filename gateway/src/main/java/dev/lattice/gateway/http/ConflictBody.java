@@ -2,7 +2,6 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Limits;
@@ -37,7 +36,6 @@ final class ConflictBody {
             case "start" -> start = readIndex(name, parser);
             case "end" -> end = readIndex(name, parser);
             case "users" -> readUsers(name, parser);
-            case "wordings" -> readWordingUsers(parser);
             default -> throw Json.createMalformed("Unknown field " + name);
         }
     }
@@ -57,15 +55,6 @@ final class ConflictBody {
         }
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             addUser(Json.readString(name, parser));
-        }
-    }
-
-    /** The SDK of release 0.2.0 reports wordings. Only their users are kept, since nobody may have written their text. */
-    private void readWordingUsers(JsonParser parser) throws IOException {
-        for (JsonNode wording : parser.<JsonNode>readValueAsTree()) {
-            if (users.size() < Conflict.MAX_USER_COUNT) {
-                addUser(wording.path("user").asText());
-            }
         }
     }
 

@@ -2,10 +2,7 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
-import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.Conflict;
-import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -16,17 +13,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** Listing, marking and dismissing a document's conflicts. See docs/conflicts.md. */
 final class ConflictRoutes {
-    /** What the SDK of release 0.2.0 may send. */
-    private static final int MAX_BODY_BYTES = 512 << 10;
+    private static final int MAX_BODY_BYTES = 64 << 10;
 
     private static final String LIST_PATH = "/v1/documents/{id}/conflicts";
     private static final String ITEM_PATH = LIST_PATH + "/{conflictId}";
 
     static final List<ApiRoute> ROUTES = List.of(
-            createRoute("GET", LIST_PATH, Role.VIEWER, 0, ConflictRoutes::listConflicts)
-                    .withQueryParameters("all"),
-            createRoute("PUT", ITEM_PATH, Role.EDITOR, MAX_BODY_BYTES, ConflictRoutes::storeConflict),
-            createRoute(
+            new ApiRoute("GET", LIST_PATH, Role.VIEWER, 0, ConflictRoutes::listConflicts).withQueryParameters("all"),
+            new ApiRoute("PUT", ITEM_PATH, Role.EDITOR, MAX_BODY_BYTES, ConflictRoutes::storeConflict),
+            new ApiRoute(
                             "DELETE",
                             ITEM_PATH,
                             Role.EDITOR,
@@ -41,17 +36,6 @@ final class ConflictRoutes {
 
     private ConflictRoutes() {}
 
-    private static ApiRoute createRoute(
-            String method, String path, Role role, int maxBodyBytes, ApiRoute.Handler handler) {
-        return new ApiRoute(method, path, role, maxBodyBytes, call -> {
-            if (!call.isEnabled(Feature.CONFLICTS)) {
-                throw new RefusalException(
-                        ErrorCode.NOT_FOUND, "Conflicts are not stored until the cluster's feature level is raised");
-            }
-            return handler.handleCall(call);
-        });
-    }
-
     private static long parseConflictId(ApiCall call) {
         return ApiCall.parseNumber("conflictId", call.getPathParameter("conflictId"), 1);
     }
@@ -59,10 +43,6 @@ final class ConflictRoutes {
     private static CompletableFuture<ApiResponse> storeConflict(ApiCall call) {
         long conflictId = parseConflictId(call);
         String user = call.getGrant().user();
-        if (!call.isEnabled(Feature.CONFLICT_CHECKS)) {
-            throw new RefusalException(
-                    ErrorCode.FORBIDDEN, "Marks are not stored until the cluster's feature level is raised");
-        }
         return call.parseBody(body -> ConflictBody.parse(conflictId, user, body))
                 .thenCompose(conflict -> commitChange(call, new DocumentRequest.StoreConflict(conflict)));
     }

@@ -2,7 +2,6 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
@@ -118,16 +117,12 @@ final class HistoryRoutes {
         if (!afterUser.isEmpty() && !Limits.isValidName(afterUser, Limits.MAX_USER_LENGTH)) {
             throw Json.createMalformed("Parameter after must be a user from the previous page");
         }
-        CompletableFuture<List<Author>> page = call.isEnabled(Feature.AUTHOR_NAMES)
-                ? call.requestOwner(new DocumentRequest.ListAuthors(afterUser), DocumentResponse.Authors.class)
-                        .thenApply(DocumentResponse.Authors::authors)
-                // No names are stored, but the document may be absent or deleted.
-                : call.requestOwner(new DocumentRequest.ReadPlacement(), DocumentResponse.Placement.class)
-                        .thenApply(placement -> List.of());
-        return page.thenApply(authors -> ApiResponse.createJson(200, json -> {
-            json.writePOJOField("authors", authors);
-            json.writeBooleanField("hasMore", authors.size() == Author.PAGE_SIZE);
-        }));
+        return call.requestOwner(new DocumentRequest.ListAuthors(afterUser), DocumentResponse.Authors.class)
+                .thenApply(DocumentResponse.Authors::authors)
+                .thenApply(authors -> ApiResponse.createJson(200, json -> {
+                    json.writePOJOField("authors", authors);
+                    json.writeBooleanField("hasMore", authors.size() == Author.PAGE_SIZE);
+                }));
     }
 
     private static String parseName(ByteChunks body) {

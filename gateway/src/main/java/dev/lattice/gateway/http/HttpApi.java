@@ -3,7 +3,6 @@ package dev.lattice.gateway.http;
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -97,17 +96,7 @@ public final class HttpApi {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }
             return route.handler()
-                    .handleCall(new ApiCall(core, conversions, grant, pathParameters, request, body, getJob.get()))
-                    .thenApply(response -> {
-                        if (route.namesAuthor()) {
-                            AuthorNames.storeName(
-                                    core.getRequests(),
-                                    core.getClusterLevel(),
-                                    ApiCall.getDocumentId(pathParameters),
-                                    grant);
-                        }
-                        return response;
-                    });
+                    .handleCall(new ApiCall(core, conversions, grant, pathParameters, request, body, getJob.get()));
         }
     }
 

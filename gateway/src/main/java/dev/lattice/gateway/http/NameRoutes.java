@@ -3,7 +3,6 @@ package dev.lattice.gateway.http;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -21,10 +20,6 @@ final class NameRoutes {
     private NameRoutes() {}
 
     private static CompletableFuture<ApiResponse> listNames(ApiCall call) {
-        if (!call.isEnabled(Feature.AUTHOR_NAMES)) {
-            throw new RefusalException(
-                    ErrorCode.NOT_FOUND, "Names are not stored until the cluster's feature level is raised");
-        }
         var request = new DocumentRequest.ListConflicts(call.getGrant().user());
         return call.requestOwner(request, DocumentResponse.Conflicts.class)
                 .thenCompose(list -> readFreezeUsers(call).thenCompose(freezeUsers -> {

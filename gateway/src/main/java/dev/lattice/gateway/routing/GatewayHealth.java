@@ -1,11 +1,9 @@
 package dev.lattice.gateway.routing;
 
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
-import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.health.BatchDelay;
@@ -29,7 +27,6 @@ public final class GatewayHealth {
 
     private final EventLoop loop;
     private final ShardRouter router;
-    private final ClusterLevel clusterLevel;
     private final GatewayIdentity identity;
     private final Consumer<Boolean> degradationListener;
     private final HealthMonitor monitor;
@@ -46,14 +43,9 @@ public final class GatewayHealth {
 
     /** {@code degradationListener} is told when this gateway becomes degraded, and when it recovers. */
     public GatewayHealth(
-            EventLoop loop,
-            ShardRouter router,
-            ClusterLevel clusterLevel,
-            GatewayIdentity identity,
-            Consumer<Boolean> degradationListener) {
+            EventLoop loop, ShardRouter router, GatewayIdentity identity, Consumer<Boolean> degradationListener) {
         this.loop = loop;
         this.router = router;
-        this.clusterLevel = clusterLevel;
         this.identity = identity;
         this.degradationListener = degradationListener;
         observedCells = new ObservedCells(identity.cell(), Set.of(identity.cell()));
@@ -133,8 +125,7 @@ public final class GatewayHealth {
 
         @Override
         protected boolean isObserved() {
-            return !clusterLevel.isEnabled(Feature.CELL_PROBES)
-                    || observedCells.cells().contains(link.getCell());
+            return observedCells.cells().contains(link.getCell());
         }
 
         @Override

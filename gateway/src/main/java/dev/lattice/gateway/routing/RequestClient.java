@@ -1,7 +1,6 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -165,10 +164,9 @@ public final class RequestClient {
     private void abandonTransmission(Call call) {
         if (call.link != null) {
             sentCalls.remove(call.requestId);
-            if (network.getClusterLevel().isEnabled(Feature.CANCELLATION)) {
-                call.link.link.send(new RequestFrame(
-                        call.requestId, call.documentId, new DocumentRequest.Cancel(), ACCEPTS_PARTS, Job.NO_USER));
-            }
+
+            call.link.link.send(new RequestFrame(
+                    call.requestId, call.documentId, new DocumentRequest.Cancel(), ACCEPTS_PARTS, Job.NO_USER));
             call.link = null;
             call.outcomeUnknown = true;
         }

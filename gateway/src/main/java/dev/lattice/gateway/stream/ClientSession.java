@@ -7,7 +7,6 @@ import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.latency.ConnectionLatency;
-import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
@@ -94,7 +93,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private @Nullable Participant participant;
 
     private boolean resumed;
-    private boolean hasStoredName;
     private boolean moving;
     private int routeKey;
     private boolean lacksRoute;
@@ -137,7 +135,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return feature.isEnabledAt(featureLevel);
     }
 
-    /** Returns whether the client announces its own marks. */
     long findFirstReadableSeq() {
         return context.resumeTokens()
                 .findFirstReadableSeq(
@@ -212,7 +209,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         }
         if (stream != null) {
             if (participant != null) {
-                stream.getPresence().removeParticipant(connectionId, participant, moving);
+                stream.getPresence().removeParticipant(connectionId, participant);
             }
             releaseQueuedMessages();
             stream.removeSession(this, reader);
@@ -303,7 +300,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return schemaVersion <= maxSchemaVersion;
     }
 
-    /** Call while the session opens. No other gateway sees its snapshot, so the cluster's level does not matter. */
+    /** Call while the session opens. */
     boolean acceptsCompression() {
         return Feature.COMPRESSED_SNAPSHOTS.isEnabledAt(
                 Objects.requireNonNull(openRequest).maxFeatureLevel());
@@ -538,12 +535,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         // A viewer that resumes may have sent edits as an editor, and needs the owner's answer for them.
         getGrant().requireRole(documentId, resumed ? Role.VIEWER : Role.EDITOR);
         if (submit.continuation() && !isEnabled(Feature.CONTINUATIONS)) {
-            // An older owner would ignore the flag, and the copies would diverge.
+
             throw new MalformedDataException("a continuation is not permitted at featureLevel=" + featureLevel);
-        }
-        if (!hasStoredName && getGrant().role() != Role.VIEWER) {
-            hasStoredName = true;
-            AuthorNames.storeName(context.requests(), context.clusterLevel(), documentId, getGrant());
         }
         if (editForwarder == null) {
             editForwarder = new EditForwarder(

@@ -3,7 +3,6 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.gateway.routing.Subscription;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
@@ -164,7 +163,7 @@ final class EditForwarder {
         String authorName = submit.attempt() == namedAttempt
                         && sentName.equals(session.getGrant().name())
                 ? ""
-                : AuthorNames.selectName(context.clusterLevel(), session.getGrant());
+                : session.getGrant().getAuthorName();
         byte[] bytes = submit.delta();
         int declarationStart = bytes.length - submit.declarationBytes();
         int originalsStart = declarationStart - submit.originalsBytes();
@@ -173,7 +172,7 @@ final class EditForwarder {
                 user,
                 clientId,
                 originalsStart == bytes.length ? submit : submit.withDelta(Arrays.copyOf(bytes, originalsStart)),
-                submit.originalsBytes() > 0 && context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
+                submit.originalsBytes() > 0
                         ? new Originals(
                                 Arrays.copyOfRange(bytes, originalsStart, declarationStart),
                                 session.findFirstReadableSeq())
@@ -186,8 +185,7 @@ final class EditForwarder {
 
     /** Verifies the resume token only once. A version that the user could read on this connection is no secret later. */
     private Originals getEmptyOriginals() {
-        if (emptyOriginals.firstReadableSeq() == Originals.NO_READABLE_SEQ
-                && context.clusterLevel().isEnabled(Feature.PROVISIONAL_ORIGINALS)) {
+        if (emptyOriginals.firstReadableSeq() == Originals.NO_READABLE_SEQ) {
             emptyOriginals = new Originals(Originals.NONE.encoded(), session.findFirstReadableSeq());
         }
         return emptyOriginals;

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One document's presence on one event loop. It reports its own connections to the owner, and passes the owner's list and
- * its changes to the readers, after the entries that their selections refer to. Below feature level 3 there is no list, and
- * changes are only relayed.
+ * its changes to the readers, after the entries that their selections refer to.
  */
 final class StreamPresence extends TimerWheel.Task {
     /** What a reader knows of the owner's list. */
@@ -50,7 +49,6 @@ final class StreamPresence extends TimerWheel.Task {
     private final Map<Participant.Key, List<Long>> connectionIds = new HashMap<>(2);
 
     private OwnerMessage.@Nullable PresenceList unsentList;
-    private boolean usesList;
     private boolean awaitsFlush;
     private long requestNanos = NEVER;
     private long listCompletionNanos;
@@ -59,7 +57,6 @@ final class StreamPresence extends TimerWheel.Task {
     StreamPresence(StreamContext context, DocumentStream stream) {
         this.context = context;
         this.stream = stream;
-        usesList = context.clusterLevel().isEnabled(Feature.PRESENCE_LISTS);
     }
 
     void addReader(StreamReader reader) {
@@ -78,38 +75,33 @@ final class StreamPresence extends TimerWheel.Task {
         byte[] encoded = participant.toBytes();
         ownerChanges.addParticipant(encoded);
         stream.getSubscription().markUsed();
-        if (!usesList) {
-            readerChanges.addParticipant(encoded);
-        }
         scheduleBatch();
     }
 
-    /** Reports a departure, unless the client has a later connection. Only an owner's list knows those elsewhere. */
-    void removeParticipant(long connectionId, Participant participant, boolean wasAskedToMove) {
+    /** Reports a departure, unless the client has a later connection.  */
+    void removeParticipant(long connectionId, Participant participant) {
         List<Long> otherIds = Objects.requireNonNull(connectionIds.get(participant.getKey()));
         otherIds.remove(Long.valueOf(connectionId));
         if (otherIds.isEmpty()) {
             connectionIds.remove(participant.getKey());
         }
         boolean hasLaterConnection = otherIds.stream().anyMatch(otherId -> otherId > connectionId);
-        if (!hasLaterConnection && (usesList || !wasAskedToMove)) {
+        if (!hasLaterConnection) {
             updateParticipant(participant.createDeparture());
         }
     }
 
     /** Reports every connection again, because the owner may be new, and has the readers' lists replaced. */
     void handleResubscription() {
-        if (usesList) {
-            stream.streamOpenSessions()
-                    .map(ClientSession::getParticipant)
-                    .filter(Objects::nonNull)
-                    .forEach(this::updateParticipant);
-            stream.getReaders().stream()
-                    .filter(reader -> reader.presenceState == ListState.COMPLETE)
-                    .forEach(reader -> reader.presenceState = ListState.INCOMPLETE);
-            listCompletionNanos = context.loop().getNanoTime();
-            scheduleRequest(BATCH_NANOS);
-        }
+        stream.streamOpenSessions()
+                .map(ClientSession::getParticipant)
+                .filter(Objects::nonNull)
+                .forEach(this::updateParticipant);
+        stream.getReaders().stream()
+                .filter(reader -> reader.presenceState == ListState.COMPLETE)
+                .forEach(reader -> reader.presenceState = ListState.INCOMPLETE);
+        listCompletionNanos = context.loop().getNanoTime();
+        scheduleRequest(BATCH_NANOS);
     }
 
     void addChanges(List<byte[]> participants) {
@@ -161,10 +153,6 @@ final class StreamPresence extends TimerWheel.Task {
         if (stream.isClosed()) {
             return;
         }
-        if (!usesList && context.clusterLevel().isEnabled(Feature.PRESENCE_LISTS)) {
-            usesList = true;
-            handleResubscription();
-        }
         if (nowNanos >= repetitionNanos) {
             repetitionNanos = NEVER;
             for (StreamReader reader : stream.getReaders()) {
@@ -186,9 +174,7 @@ final class StreamPresence extends TimerWheel.Task {
         }
         List<byte[]> participants = ownerChanges.copyParticipants();
         if (stream.getSubscription()
-                .trySendMessage(id -> usesList
-                        ? new GatewayMessage.PresenceChanges(id, participants, requestsList)
-                        : new GatewayMessage.Presence(id, participants))) {
+                .trySendMessage(id -> new GatewayMessage.PresenceChanges(id, participants, requestsList))) {
             ownerChanges.clear();
         } else {
             scheduleRequest(RETRY_NANOS);
@@ -200,7 +186,7 @@ final class StreamPresence extends TimerWheel.Task {
         requestNanos = NEVER;
         boolean needsList = false;
         for (StreamReader reader : stream.getReaders()) {
-            if (usesList && reader.presenceState != ListState.COMPLETE) {
+            if (reader.presenceState != ListState.COMPLETE) {
                 requestNanos = nowNanos + RETRY_NANOS;
                 needsList |= reader.isCurrent() && lacksList(reader, nowNanos >= listCompletionNanos);
             }

@@ -69,7 +69,6 @@ final class StreamReader {
             ServerMessage.Opened opened,
             long seq,
             @Nullable SharedSnapshot initialSnapshot) {
-        // No other node sees these parts, so the cluster's level does not matter.
         acceptsParts = Feature.TRANSFER_PARTS.isEnabledAt(request.maxFeatureLevel());
         if (request.partialDownload().receivedBytes() > 0) {
             partialDownload = request.partialDownload();
