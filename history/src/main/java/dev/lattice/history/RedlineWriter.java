@@ -22,7 +22,6 @@ public final class RedlineWriter {
 
     private final Authors authors = new Authors();
     private final CostMeter meter;
-    private final boolean listsFormatUsers;
     private final Span.Cursor laterSpans;
     private final Span.Cursor earlierSpans;
     private final ContentCursor earlierCursor;
@@ -35,8 +34,7 @@ public final class RedlineWriter {
     private int author = ChangeList.NO_AUTHOR;
     private Map<String, String> formatUsers = Map.of();
 
-    private RedlineWriter(VersionComparison comparison, boolean listsFormatUsers) {
-        this.listsFormatUsers = listsFormatUsers;
+    private RedlineWriter(VersionComparison comparison) {
         Attribution attribution = comparison.attributeEdits(authors);
         List<Span> spans = attribution.listCreditedSpans();
         meter = comparison.getMeter();
@@ -77,8 +75,8 @@ public final class RedlineWriter {
     }
 
     /** Returns the encoded passages, or nothing if they exceed {@link Limits#MAX_CONTENT_BYTES}. */
-    public static Optional<ByteChunks> encodePassages(VersionComparison comparison, boolean listsFormatUsers) {
-        var writer = new RedlineWriter(comparison, listsFormatUsers);
+    public static Optional<ByteChunks> encodePassages(VersionComparison comparison) {
+        var writer = new RedlineWriter(comparison);
         return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
     }
 
@@ -158,7 +156,7 @@ public final class RedlineWriter {
 
     /** Returns the users of {@code formatters} other than {@code passageAuthor}. */
     private Map<String, String> listFormatUsers(Map<String, Integer> formatters, int passageAuthor) {
-        if (!listsFormatUsers || formatters.isEmpty()) {
+        if (formatters.isEmpty()) {
             return Map.of();
         }
         Map<String, String> users = new TreeMap<>();

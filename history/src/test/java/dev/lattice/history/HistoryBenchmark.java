@@ -94,7 +94,7 @@ public final class HistoryBenchmark {
 
     private static void measureRedline(String name, DocumentReader reader, long fromSeq, long toSeq) {
         Function<Integer, Object> operation =
-                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, fromSeq, toSeq), true)
+                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, fromSeq, toSeq))
                         .orElseThrow();
         measureOperation(name, operation);
         System.out.println("  inserted characters: "
@@ -109,11 +109,11 @@ public final class HistoryBenchmark {
                 "seq=" + headSeq + " length=" + reader.readContent(headSeq).getLength());
         measureOperation(
                 "redline, all edits",
-                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, 1, headSeq), true));
+                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, 1, headSeq)));
         measureOperation(
                 "redline, any start",
                 run -> RedlineWriter.encodePassages(
-                        StoredHistory.compareVersions(reader, 1 + 99_991L * run, headSeq - 9_973L * run), true));
+                        StoredHistory.compareVersions(reader, 1 + 99_991L * run, headSeq - 9_973L * run)));
         measureOperation(
                 "restore, any start",
                 run -> RestoringEdit.createEdit(StoredHistory.compareVersions(reader, 1 + 99_991L * run, headSeq)));

@@ -8,7 +8,7 @@ import java.util.List;
 /** The highest {@link FeatureLevel} that one event loop knows its cluster to have. It never falls. Not thread-safe. */
 public final class ClusterLevel {
     private final List<Runnable> listeners = new ArrayList<>();
-    private int level = FeatureLevel.INITIAL;
+    private int level = FeatureLevel.LOWEST;
 
     public int getLevel() {
         return level;

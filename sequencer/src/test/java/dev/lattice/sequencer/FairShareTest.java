@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -15,6 +16,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.store.DocumentReader;
+import dev.lattice.store.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,11 +124,16 @@ class FairShareTest {
         }
         // The workers stop, so that the listings below start all rounds at once.
         fixture.runForMillis(15_000);
+        // Edits under another owner start no worker here.
+        fixture.log.stopServing();
         for (String documentId : documentIds) {
             for (int seq = 1; seq <= editCount; seq++) {
-                gateway.call(documentId, createEdit("c", seq, seq, Delta.insertAt(0, text)));
+                var entry = new Entry("user", "c", seq, 1, DeltaCodec.encode(Delta.insertAt(0, text)));
+                fixture.log.replicateRecord(new LogRecord.Edit(documentId, seq + 1, entry.toBytes()));
             }
         }
+        fixture.runForMillis(5000);
+        fixture.log.startServing();
         fixture.disk.setMaxDelay(Duration.ofMillis(50));
         List<Long> backlog = documentIds.stream()
                 .map(id -> gateway.sendRequest(id, new DocumentRequest.ListConflicts("")))

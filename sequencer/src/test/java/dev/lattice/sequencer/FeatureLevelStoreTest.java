@@ -12,15 +12,15 @@ class FeatureLevelStoreTest {
 
     @Test
     void runningSequencerRestoresLostLevel() {
-        storeLevel(fixture, 3);
+        storeLevel(fixture, 4);
         var earlierRecords = fixture.coordinator.getRecords(MetadataTable.CLUSTER);
-        assertThat(readLevel(fixture)).isEqualTo(3);
+        assertThat(readLevel(fixture)).isEqualTo(4);
         raiseLevel();
 
         fixture.coordinator.rollBackTable(MetadataTable.CLUSTER, earlierRecords);
         fixture.runForMillis(1_000);
 
-        assertThat(readLevel(fixture)).isEqualTo(4);
+        assertThat(readLevel(fixture)).isEqualTo(5);
     }
 
     @Test
@@ -29,14 +29,14 @@ class FeatureLevelStoreTest {
         fixture.disk.dropUnsyncedWrites();
 
         var restarted = new SequencerFixture(1, SequencerSettings.DEFAULT, fixture.disk::copyTo);
-        storeLevel(restarted, 3);
+        storeLevel(restarted, 4);
 
-        assertThat(readLevel(restarted)).isEqualTo(4);
+        assertThat(readLevel(restarted)).isEqualTo(5);
     }
 
     private void raiseLevel() {
-        storeLevel(fixture, 4);
-        fixture.clusterLevel.raiseTo(4);
+        storeLevel(fixture, 5);
+        fixture.clusterLevel.raiseTo(5);
         fixture.runForMillis(1_000);
     }
 

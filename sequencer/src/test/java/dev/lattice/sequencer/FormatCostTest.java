@@ -16,10 +16,9 @@ class FormatCostTest {
     private static final int FORMAT_COUNT = 50;
 
     @ParameterizedTest
-    @CsvSource({"4, true, true", "4, false, false", "3, true, false"})
-    void writesASnapshotAfterFormatsOfManyRuns(int level, boolean hasRuns, boolean expectsSnapshot) {
+    @CsvSource({"true, true", "false, false"})
+    void writesASnapshotAfterFormatsOfManyRuns(boolean hasRuns, boolean expectsSnapshot) {
         var fixture = new SequencerFixture();
-        fixture.clusterLevel.raiseTo(level);
         fixture.gateway.createDocument(DOCUMENT_ID, "\n");
         fixture.gateway.subscribe(DOCUMENT_ID);
         var text = Delta.builder();

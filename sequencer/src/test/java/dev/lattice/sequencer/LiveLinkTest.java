@@ -101,14 +101,6 @@ class LiveLinkTest {
     }
 
     @Test
-    void acceptsSubscribeMessageOfFirstRelease() {
-        reader.sendMessage(writer -> writer.writeByte(GatewayMessage.Subscribe.TYPE)
-                .writeDelimited(fields -> fields.writeVarint(1).writeString(DOCUMENT_ID)));
-
-        assertThat(reader.takeMessage(OwnerMessage.Subscribed.class).headSeq()).isEqualTo(1);
-    }
-
-    @Test
     void reportsDocumentWhoseCommitThePreviousOwnerMayNotHaveDelivered() {
         fixture.log.appliesEntries = false;
         gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));

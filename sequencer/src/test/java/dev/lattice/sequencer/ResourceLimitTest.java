@@ -4,6 +4,7 @@ import static dev.lattice.sequencer.FakeGateway.createEdit;
 import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
@@ -176,7 +177,7 @@ class ResourceLimitTest {
         KeyValueStore store = fixture.disk.getStore();
         var batch = new WriteBatch();
         // The first key is that of the history chunk.
-        store.scanRange(new byte[] {0}, new byte[] {-1}, row -> {
+        store.scanRange(EntryApplier.createKeyPrefix(0), EntryApplier.createKeyPrefix(1), row -> {
             batch.put(row.key(), new byte[] {1, 5});
             return false;
         });

@@ -93,12 +93,8 @@ class RestorationTest {
                 .toByteArray();
         // Format 1, an absent head and an initial snapshot schedule.
         store.write(new WriteBatch().put(metadataKey, Arrays.copyOf(new byte[] {1}, 16)), true);
-        fixture.clusterLevel.raiseTo(3);
-        long generation = gateway.readContent(DOCUMENT_ID, 0).generation();
-        assertThat(fixture.log.getRecordCount()).isEqualTo(1);
-
-        fixture.clusterLevel.raiseTo(4);
         fixture.log.appliesEntries = false;
+        long generation = gateway.readContent(DOCUMENT_ID, 0).generation();
         assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("restored\n");
         fixture.runForMillis(100);
         LogRecord reset =
@@ -128,7 +124,10 @@ class RestorationTest {
         List<DocumentValue> values = new ArrayList<>();
         source.disk
                 .getStore()
-                .scanRange(new byte[] {0}, new byte[] {-1}, stored -> values.add(DocumentValue.fromStored(stored)));
+                .scanRange(
+                        EntryApplier.createKeyPrefix(0),
+                        EntryApplier.createKeyPrefix(1),
+                        stored -> values.add(DocumentValue.fromStored(stored)));
         DocumentHead head = values.stream()
                 .flatMap(value -> value.decodeHead().stream())
                 .findFirst()

@@ -71,7 +71,6 @@ class RevocationRelayTest {
 
     @Test
     void restoresRevocationsThatCoordinatorsHaveLostDuringPowerLoss() {
-        fixture.clusterLevel.raiseTo(4);
         List<Revocation> expected = revokeUsers(fixture.process.getWallClockMillis());
         fixture.runForMillis(10_000);
 
@@ -80,14 +79,12 @@ class RevocationRelayTest {
 
     @Test
     void restoresRevocationsThatDirectlyPrecedePowerLoss() {
-        fixture.clusterLevel.raiseTo(4);
         assertRestoredAfterPowerLoss(revokeUsers(fixture.process.getWallClockMillis()));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void answersOnlyAfterLocalCopyIsDurable(boolean isStopping) {
-        fixture.clusterLevel.raiseTo(4);
         var revocation = new Revocation("ann", "deal", fixture.process.getWallClockMillis());
         fixture.disk.setStalled(true);
         if (isStopping) {
@@ -103,7 +100,6 @@ class RevocationRelayTest {
 
     @Test
     void fullDiskDelaysOnlyConfirmationOfRevocation() {
-        fixture.clusterLevel.raiseTo(4);
         var revocation = new Revocation("ann", "deal", fixture.process.getWallClockMillis());
         fixture.disk.setFull(true);
 
@@ -120,19 +116,7 @@ class RevocationRelayTest {
     }
 
     @Test
-    void savesEarlierRevocationsAfterRiseOfFeatureLevel() {
-        List<Revocation> expected = revokeUsers(fixture.process.getWallClockMillis());
-        assertThat(fixture.disk.getBlobStore().readBlobs()).isEmpty();
-
-        fixture.clusterLevel.raiseTo(4);
-        fixture.runForMillis(10_000);
-
-        assertRestoredAfterPowerLoss(expected);
-    }
-
-    @Test
     void restoresRevocationsThatDirectlyPrecedeCleanStop() {
-        fixture.clusterLevel.raiseTo(4);
         List<Revocation> expected = revokeUsers(fixture.process.getWallClockMillis());
 
         fixture.node.stop(() -> {});

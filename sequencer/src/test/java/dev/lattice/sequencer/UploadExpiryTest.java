@@ -3,6 +3,7 @@ package dev.lattice.sequencer;
 import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.StagedContent;
@@ -125,7 +126,12 @@ class UploadExpiryTest {
 
     private int countStoredValues() {
         int[] valueCount = {0};
-        fixture.disk.getStore().scanRange(new byte[0], new byte[] {(byte) 0xFF}, stored -> ++valueCount[0] > 0);
+        fixture.disk
+                .getStore()
+                .scanRange(
+                        EntryApplier.createKeyPrefix(0),
+                        EntryApplier.createKeyPrefix(1),
+                        stored -> ++valueCount[0] > 0);
         return valueCount[0];
     }
 }

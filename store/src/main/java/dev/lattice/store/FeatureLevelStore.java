@@ -2,7 +2,6 @@ package dev.lattice.store;
 
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.storage.StorageFailures;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -57,7 +56,7 @@ public final class FeatureLevelStore {
 
     private void saveLevel() {
         int level = environment.getClusterLevel().getLevel();
-        if (level <= savedLevel || !Feature.LOCAL_METADATA.isEnabledAt(level)) {
+        if (level <= savedLevel) {
             return;
         }
         environment

@@ -2,7 +2,6 @@ package dev.lattice.store;
 
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.storage.StorageFailures;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -63,7 +62,7 @@ public final class RevocationStore {
         startWrite();
     }
 
-    /** Passes {@code callback} whether every bucket so far is durable. Below its feature level, no copy is required. */
+    /** Passes {@code callback} whether every bucket so far is durable. */
     public void waitForSync(Consumer<Boolean> callback) {
         waitingCallbacks.add(callback);
         startWrite();
@@ -75,8 +74,7 @@ public final class RevocationStore {
         }
         List<Consumer<Boolean>> callbacks = List.copyOf(waitingCallbacks);
         waitingCallbacks.clear();
-        if (unsavedBuckets.isEmpty() || !environment.getClusterLevel().isEnabled(Feature.LOCAL_METADATA)) {
-            scheduleRetry();
+        if (unsavedBuckets.isEmpty()) {
             callbacks.forEach(callback -> callback.accept(true));
             return;
         }

@@ -31,9 +31,9 @@ final class RaiseLevelCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (level < FeatureLevel.INITIAL || level > FeatureLevel.HIGHEST) {
+        if (level < FeatureLevel.LOWEST || level > FeatureLevel.HIGHEST) {
             throw new IllegalArgumentException(
-                    "LEVEL=%d must be from %d to %d".formatted(level, FeatureLevel.INITIAL, FeatureLevel.HIGHEST));
+                    "LEVEL=%d must be from %d to %d".formatted(level, FeatureLevel.LOWEST, FeatureLevel.HIGHEST));
         }
         Ensemble ensemble = cluster.loadEnsemble();
         ResumeKeyRecord resumeKey = createFirstResumeKey(ensemble.credentials());

@@ -3,6 +3,7 @@ package dev.lattice.coordination.zookeeper;
 import dev.lattice.coordination.placement.Placement;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.LevelMigration;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 .description("0 while this coordinator's disk stalls or fails")
                 .register(metrics);
         loop.execute(() -> new Placement(loop, node.store, settings.placement(), metrics, node::isLeader).start());
+        loop.execute(new LevelMigration(loop, node.store)::checkLevel);
         return node;
     }
 

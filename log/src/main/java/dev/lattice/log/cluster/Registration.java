@@ -10,11 +10,13 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.witness.RollbackDetector;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.WitnessRecord;
+import dev.lattice.runtime.LevelMigration;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.storage.CrashMarker;
@@ -73,6 +75,8 @@ public final class Registration {
             Versioned<ClusterConfig> config = records.get(ClusterConfig.KEY);
             if (config == null) {
                 announceNode();
+            } else if (config.value().featureLevel() < FeatureLevel.LOWEST) {
+                new LevelMigration(environment.loop(), environment.metadata()).raiseLevel(this::start);
             } else {
                 new FeatureLevelWatcher(environment).start(config.value());
                 readDisk(config.value());

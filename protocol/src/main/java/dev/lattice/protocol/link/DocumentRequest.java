@@ -22,16 +22,13 @@ public sealed interface DocumentRequest extends TypedMessage {
         return switch (type) {
             case Create.TYPE ->
                 new Create(
-                        fields.readString(),
-                        fields.readBytes(),
-                        readCreationId(fields),
-                        Author.readAppendedName(fields));
+                        fields.readString(), fields.readBytes(), fields.readVarint(), Author.readAppendedName(fields));
             case StagePart.TYPE -> new StagePart(fields.readInt64(), fields.readVarint32(), fields.readBytes());
             case CreateFromParts.TYPE ->
                 new CreateFromParts(
                         fields.readString(),
                         StagedContent.readFrom(fields),
-                        readCreationId(fields),
+                        fields.readVarint(),
                         Author.readAppendedName(fields));
             case ReadContent.TYPE ->
                 new ReadContent(fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
@@ -59,7 +56,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                 new Freeze(
                         fields.readString(),
                         fields.readVarint(),
-                        fields.hasRemaining() && fields.readBoolean(),
+                        fields.readBoolean(),
                         Author.readAppendedName(fields),
                         fields.hasRemaining() ? fields.readList(ByteReader::readVarint) : List.of());
             case ReadFreeze.TYPE -> new ReadFreeze();
@@ -67,26 +64,17 @@ public sealed interface DocumentRequest extends TypedMessage {
                 new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
             case ResolveConflict.TYPE ->
                 new ResolveConflict(
-                        fields.readVarint(),
-                        fields.hasRemaining() && fields.readBoolean(),
-                        fields.hasRemaining() ? fields.readVarint() : 0);
+                        fields.readVarint(), fields.readBoolean(), fields.hasRemaining() ? fields.readVarint() : 0);
             case ListConflicts.TYPE -> new ListConflicts(fields.readString());
             case Delete.TYPE ->
                 fields.hasRemaining() ? new Delete(fields.readString(), fields.readVarint()) : new Delete();
             case Revoke.TYPE ->
-                new Revoke(
-                        Revocation.readFrom(fields),
-                        fields.hasRemaining() ? fields.readString() : StoredRevocation.OPERATOR,
-                        fields.hasRemaining() ? fields.readList(ByteReader::readInt64) : List.of());
+                new Revoke(Revocation.readFrom(fields), fields.readString(), fields.readList(ByteReader::readInt64));
             case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
             case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
             case Cancel.TYPE -> new Cancel();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
-    }
-
-    private static long readCreationId(ByteReader fields) {
-        return fields.hasRemaining() ? fields.readVarint() : Create.NO_CREATION_ID;
     }
 
     /**
@@ -96,9 +84,10 @@ public sealed interface DocumentRequest extends TypedMessage {
      *     like the original
      */
     record Create(String user, byte[] content, long creationId, String authorName) implements DocumentRequest {
-        public static final int TYPE = 1;
-        /** Release 0.1.0 sends no {@code creationId}. */
+        /** Lets the owner choose the nonce, so a repetition is not recognized. */
         public static final long NO_CREATION_ID = 0;
+
+        public static final int TYPE = 1;
 
         public Create(String user, byte[] content, long creationId) {
             this(user, content, creationId, "");
@@ -375,9 +364,8 @@ public sealed interface DocumentRequest extends TypedMessage {
     /**
      * Freezes the document if its latest version is {@code seq}. Answered by {@code Frozen}.
      *
-     * @param refusesConflicts whether an open conflict prevents it. Release 0.2.0 omits it
-     * @param acceptedConflictIds the conflicts that are exempt from {@code refusesConflicts}. An owner of release 0.3.0 ignores
-     *     them, and refuses the freeze
+     * @param refusesConflicts whether an open conflict prevents it
+     * @param acceptedConflictIds the conflicts that are exempt from {@code refusesConflicts}
      */
     record Freeze(String user, long seq, boolean refusesConflicts, String authorName, List<Long> acceptedConflictIds)
             implements DocumentRequest {
@@ -451,8 +439,8 @@ public sealed interface DocumentRequest extends TypedMessage {
      * Stores a revocation in the coordinators. The frame's document only selects a sequencer. Answered by {@code Committed},
      * whose {@code seq} is the {@code issuedBeforeMillis} in force.
      *
-     * @param requester as in {@link StoredRevocation}; release 0.1.0 omits it
-     * @param requestIds likewise; release 0.3.0 omits them
+     * @param requester as in {@link StoredRevocation}
+     * @param requestIds likewise
      */
     record Revoke(Revocation revocation, String requester, List<Long> requestIds) implements DocumentRequest {
         public static final int TYPE = 6;
@@ -484,7 +472,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Answered like the encoded {@code request}, or with the logged outcome of another attempt. Needs {@code Feature.REQUEST_KEYS}. */
+    /** Answered like the encoded {@code request}, or with the logged outcome of another attempt. */
     record Keyed(RequestKey key, byte[] request) implements DocumentRequest {
         public static final int TYPE = 8;
 
@@ -555,7 +543,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Stops the earlier request with this frame's {@code requestId}, which may then get no answer. Needs {@code Feature.CANCELLATION}. */
+    /** Stops the earlier request with this frame's {@code requestId}, which may then get no answer. */
     record Cancel() implements DocumentRequest {
         public static final int TYPE = 56;
 

@@ -51,8 +51,7 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readInt32(),
                         ByteChunks.wrap(fields.readBytes()),
                         fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
-            case ContentPart.TYPE ->
-                new ContentPart(fields.readBytes(), fields.hasRemaining() ? fields.readVarint32() : 0);
+            case ContentPart.TYPE -> new ContentPart(fields.readBytes(), fields.readVarint32());
             case LargeEntry.TYPE ->
                 new LargeEntry(
                         fields.readVarint(),
@@ -149,7 +148,7 @@ public sealed interface DocumentResponse extends TypedMessage {
      * The next bytes of a large {@link Divisible}, which follows with the same {@code requestId} and the last bytes. Sent
      * only if {@link RequestFrame#acceptsPartsOf}.
      *
-     * @param totalBytes of all parts and the last bytes; 0 from an owner before feature level 2
+     * @param totalBytes of all parts and the last bytes
      */
     record ContentPart(byte[] bytes, int totalBytes) implements DocumentResponse {
         public static final int TYPE = 32;

@@ -10,7 +10,7 @@ import dev.lattice.protocol.codec.Encodable;
  *
  * @param cell the group within which its health is judged; empty by default
  * @param url where clients reach it, or empty if it advertises none
- * @param zone its failure domain; empty by default, and when a node of release 0.2.0 has relayed the identity
+ * @param zone its failure domain; empty by default
  */
 public record GatewayIdentity(String gatewayId, String cell, String url, NodeRelease release, String zone)
         implements Encodable {
@@ -26,18 +26,13 @@ public record GatewayIdentity(String gatewayId, String cell, String url, NodeRel
         this(gatewayId, "", "");
     }
 
-    /** A gateway of feature level 1 sends only its ID, and one of level 2 no zone. */
     public static GatewayIdentity readFrom(ByteReader reader) {
-        String gatewayId = reader.readString();
-        if (!reader.hasRemaining()) {
-            return new GatewayIdentity(gatewayId, "", "", NodeRelease.INITIAL, "");
-        }
         return new GatewayIdentity(
-                gatewayId,
+                reader.readString(),
                 reader.readString(),
                 reader.readString(),
                 NodeRelease.readFrom(reader),
-                reader.hasRemaining() ? reader.readString() : "");
+                reader.readString());
     }
 
     @Override

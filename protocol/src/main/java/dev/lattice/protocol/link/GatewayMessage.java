@@ -15,11 +15,15 @@ public sealed interface GatewayMessage extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case Hello.TYPE ->
-                new Hello(
-                        GatewayIdentity.readFrom(fields),
-                        fields.hasRemaining() ? fields.readList(ByteReader::readInt64) : List.of());
-            case Subscribe.TYPE -> Subscribe.readFields(fields);
+            case Hello.TYPE -> new Hello(GatewayIdentity.readFrom(fields), fields.readList(ByteReader::readInt64));
+            case Subscribe.TYPE ->
+                new Subscribe(
+                        fields.readVarint32(),
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readBoolean(),
+                        fields.readBoolean());
             case Unsubscribe.TYPE -> new Unsubscribe(fields.readVarint32());
             case Submit.TYPE ->
                 new Submit(
@@ -31,7 +35,7 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint(),
                         fields.readBytes(),
-                        fields.hasRemaining() && fields.readBoolean(),
+                        fields.readBoolean(),
                         Originals.readAppended(fields),
                         Author.readAppendedName(fields),
                         fields.hasRemaining() ? fields.readBytes() : Submit.NO_DECLARATION);
@@ -42,7 +46,6 @@ public sealed interface GatewayMessage extends TypedMessage {
                 new PresenceChanges(
                         fields.readVarint32(), fields.readList(ByteReader::readBytes), fields.readBoolean());
             case Disconnected.TYPE -> new Disconnected(fields.readVarint32(), fields.readVarint());
-            // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
             case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
             case ClockQuery.TYPE -> new ClockQuery(fields.readInt64(), fields.readInt64());
@@ -87,21 +90,6 @@ public sealed interface GatewayMessage extends TypedMessage {
         /** Resumes nothing. */
         public Subscribe(int subscriptionId, String documentId) {
             this(subscriptionId, documentId, 0, 0, false, false);
-        }
-
-        /** The first release ended the message after {@code documentId}. */
-        private static Subscribe readFields(ByteReader fields) {
-            int subscriptionId = fields.readVarint32();
-            String documentId = fields.readString();
-            return fields.hasRemaining()
-                    ? new Subscribe(
-                            subscriptionId,
-                            documentId,
-                            fields.readVarint(),
-                            fields.readVarint(),
-                            fields.readBoolean(),
-                            fields.readBoolean())
-                    : new Subscribe(subscriptionId, documentId);
         }
 
         @Override

@@ -4,7 +4,6 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,17 +20,10 @@ import java.util.Map;
 public record HealthReport(
         Map<String, Long> outliers, List<String> verdicts, List<String> relayedVerdicts, boolean observing)
         implements Encodable {
-    /** The least delay of an outlier in release 0.2.0, which sends only the IDs. */
-    private static final long UNKNOWN_DELAY_MILLIS = 100;
-
-    /** Reads all that remains of {@code reader}. In release 0.2.0, a sequencer sends one list and a gateway two. */
     public static HealthReport readFrom(ByteReader reader) {
         List<String> outlierIds = reader.readList(ByteReader::readString);
-        List<String> verdicts = reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of();
-        boolean isComplete = reader.hasRemaining();
-        List<Long> delays = isComplete
-                ? reader.readList(ByteReader::readVarint)
-                : Collections.nCopies(outlierIds.size(), UNKNOWN_DELAY_MILLIS);
+        List<String> verdicts = reader.readList(ByteReader::readString);
+        List<Long> delays = reader.readList(ByteReader::readVarint);
         if (delays.size() != outlierIds.size()) {
             throw new MalformedDataException(
                     "A probe has outlierCount=" + outlierIds.size() + " but delayCount=" + delays.size());
@@ -40,9 +32,7 @@ public record HealthReport(
         for (int index = 0; index < outlierIds.size(); index++) {
             outliers.put(outlierIds.get(index), delays.get(index));
         }
-        return isComplete
-                ? new HealthReport(outliers, verdicts, reader.readList(ByteReader::readString), reader.readBoolean())
-                : new HealthReport(outliers, verdicts, List.of(), true);
+        return new HealthReport(outliers, verdicts, reader.readList(ByteReader::readString), reader.readBoolean());
     }
 
     @Override

@@ -6,12 +6,23 @@ import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a sequencer sends on a live link, one message per frame. */
 public sealed interface OwnerMessage extends TypedMessage {
+    private static int readFeatureLevel(ByteReader fields) {
+        int level = FeatureLevel.readAppended(fields);
+        if (level < FeatureLevel.LOWEST) {
+            throw new MalformedDataException(
+                    "The sequencer runs at featureLevel=%d, but this release needs level %d; upgrade the sequencers first"
+                            .formatted(level, FeatureLevel.LOWEST));
+        }
+        return level;
+    }
+
     /** Reads one message, or returns null for a type from a newer release. */
     static @Nullable OwnerMessage readFrom(ByteReader reader) {
         int type = reader.readByte();
@@ -24,10 +35,9 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint32(),
                         fields.readList(NodeAddress::readFrom),
                         fields.readList(ShardRoute::readFrom),
-                        FeatureLevel.readAppended(fields),
-                        fields.hasRemaining() ? fields.readString() : "",
-                        fields.hasRemaining() ? fields.readList(ByteReader::readString) : List.of());
-            // Feature level 1 sends type 2, which only shows that the sequencer is alive.
+                        readFeatureLevel(fields),
+                        fields.readString(),
+                        fields.readList(ByteReader::readString));
             case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
             case Gateways.TYPE ->
@@ -44,7 +54,7 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint32(),
                         fields.readVarint(),
                         fields.readList(ByteReader::readBytes),
-                        fields.hasRemaining() ? fields.readVarint32() : 0);
+                        fields.readVarint32());
             case Inspect.TYPE -> new Inspect(fields.readVarint(), fields.readString(), fields.readVarint());
             case Checksum.TYPE -> new Checksum(fields.readVarint32(), fields.readVarint(), fields.readInt32());
             case Resend.TYPE ->
@@ -220,7 +230,7 @@ public sealed interface OwnerMessage extends TypedMessage {
 
     /** Committed entries. After the link was unwritable, {@code firstSeq} may skip ahead, with or without entries; the gateway then reads the gap with a request.
      *
-     * @param replicationMicros how long the owner waited for a quorum to store the latest commit; 0 from release 0.2.0
+     * @param replicationMicros how long the owner waited for a quorum to store the latest commit
      */
     record Entries(int subscriptionId, long firstSeq, List<byte[]> entries, int replicationMicros)
             implements SubscriptionMessage {

@@ -20,22 +20,6 @@ class HealthReportTest {
     }
 
     @Test
-    void beginsWithTheListsThatReleasedNodesRead() {
-        var reader = new ByteReader(REPORT.toBytes());
-
-        assertThat(reader.readList(ByteReader::readString)).containsExactly("a");
-        assertThat(reader.readList(ByteReader::readString)).containsExactly("b");
-    }
-
-    @Test
-    void readsProbesOfReleasedSequencerAndGateway() {
-        assertThat(decodeReport(writer -> writeId(writer, "a")))
-                .isEqualTo(new HealthReport(Map.of("a", 100L), List.of(), List.of(), true));
-        assertThat(decodeReport(writer -> writeId(writeId(writer, "a"), "b")))
-                .isEqualTo(new HealthReport(Map.of("a", 100L), List.of("b"), List.of(), true));
-    }
-
-    @Test
     void rejectsOutlierWithoutDelay() {
         assertThatThrownBy(() -> decodeReport(
                         writer -> writeId(writeId(writer, "a"), "b").writeVarint(0)))

@@ -137,7 +137,7 @@ public final class NettyNetwork implements Network {
                 int peerLevel = frame.readVarint32();
                 var acceptor = acceptors.get(frame.readString());
                 admitPeer((NettyLink) link, peerLevel, FeatureLevel.readAppended(frame));
-                requireSameCluster(frame.hasRemaining() ? frame.readVarint() : ClusterIdentity.UNKNOWN_ID);
+                requireSameCluster(frame.readVarint());
                 if (acceptor == null) {
                     link.close();
                 } else {

@@ -2,6 +2,7 @@ package dev.lattice.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.ClusterIdentity;
@@ -178,28 +179,35 @@ class NettyNetworkTest {
         int port = network.bind("127.0.0.1", 0);
         CompletableFuture.runAsync(() -> network.listen(Service.LIVE, link -> recordingListener), loop::execute)
                 .join();
-        try (Socket socket = connectAsInitialRelease(port)) {
+        try (Socket socket = connectAsRelease(port, FeatureLevel.LOWEST - 1)) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(events).isEmpty();
+        }
+        try (Socket socket = connectAsRelease(port, FeatureLevel.LOWEST)) {
             assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(new byte[] {7});
 
-            loop.execute(() -> network.getClusterLevel().raiseTo(2));
+            loop.execute(() -> network.getClusterLevel().raiseTo(FeatureLevel.HIGHEST));
 
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
             assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("closed");
         }
-        try (Socket socket = connectAsInitialRelease(port)) {
+        try (Socket socket = connectAsRelease(port, FeatureLevel.LOWEST)) {
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
             assertThat(events).isEmpty();
         }
     }
 
-    /** Sends the greeting of a release that knows no levels, then one frame. */
-    private static Socket connectAsInitialRelease(int port) throws IOException {
+    /** Sends the greeting of a release that supports {@code maxLevel}, then one frame. */
+    private static Socket connectAsRelease(int port, int maxLevel) throws IOException {
         var socket = new Socket("127.0.0.1", port);
         socket.setSoTimeout(20_000);
         socket.getOutputStream()
                 .write(new ByteWriter()
-                        .writeDelimited(writer ->
-                                writer.writeInt32(0x4C415454).writeVarint(1).writeString("LIVE"))
+                        .writeDelimited(writer -> writer.writeInt32(0x4C415454)
+                                .writeVarint(maxLevel)
+                                .writeString("LIVE")
+                                .writeVarint(maxLevel)
+                                .writeVarint(ClusterIdentity.UNKNOWN_ID))
                         .writeBytes(new byte[] {7})
                         .toByteArray());
         return socket;

@@ -51,7 +51,7 @@ public sealed interface AdminRequest extends TypedMessage {
 
     /** Replaces the link's snapshot, or fails retryably until the replica has applied {@code minIndex}. Result: its applied index.
      *
-     * @param startDocumentId values of lower IDs are skipped, except by release 0.3.0 and earlier
+     * @param startDocumentId values of lower IDs are skipped
      * @param endDocumentId likewise for this ID and higher ones, unless it is empty
      */
     record OpenSnapshot(int shard, long minIndex, String startDocumentId, String endDocumentId)
@@ -148,7 +148,7 @@ public sealed interface AdminRequest extends TypedMessage {
         }
     }
 
-    /** Stores an operator's revocation on the coordinators and on this sequencer's disk. Needs feature level 4. No result. */
+    /** Stores an operator's revocation on the coordinators and on this sequencer's disk. No result. */
     record StoreRevocation(Revocation revocation) implements AdminRequest {
         static final int TYPE = 9;
 

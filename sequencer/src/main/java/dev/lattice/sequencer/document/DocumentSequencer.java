@@ -3,7 +3,6 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -355,7 +354,7 @@ final class DocumentSequencer {
         long rewrittenBytes = Math.min(
                 accepted.content().getFormatBytes(),
                 2L * Schema.FORMAT_BYTES_PER_RUN * accepted.delta().getFormattedLength());
-        if (rewrittenBytes >= MIN_LOGGED_REWRITTEN_BYTES && clusterLevel.isEnabled(Feature.FORMAT_COSTS)) {
+        if (rewrittenBytes >= MIN_LOGGED_REWRITTEN_BYTES) {
             log.appendRecord(new LogRecord.FormatCost(log.getDocumentId(), rewrittenBytes));
         }
     }

@@ -2,7 +2,6 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.runtime.ClusterLevel;
@@ -58,8 +57,7 @@ final class EditRecorder {
                 provenance = new Provenance(declaration.encode(), originals);
             }
             originals = Originals.NONE;
-        } else if (((mayCollide && submission.pipelined()) || mayReturnDispute)
-                && clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS)) {
+        } else if ((mayCollide && submission.pipelined()) || mayReturnDispute) {
             originals = originals.withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
         }
         boolean needsCheck = isDeclared ? mayCollide || hasReferences || mayReturnDispute : !originals.isEmpty();

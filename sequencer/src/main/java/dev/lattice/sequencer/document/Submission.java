@@ -66,10 +66,7 @@ public record Submission(
         // An invalid edit comes back as the same array.
         if (newDelta != delta && isDeclaredAt(featureLevel)) {
             newDeclaration = rebaseDeclaration(newDelta);
-        } else if (newDelta != delta
-                && pipelined
-                && rebaseCount == 0
-                && Feature.PROVISIONAL_ORIGINALS.isEnabledAt(featureLevel)) {
+        } else if (newDelta != delta && pipelined && rebaseCount == 0) {
             newOriginals = originals.withProvisional(new Original(
                     baseSeq, clientSeq, List.of(Original.Edit.fromDelta(continuation, DeltaCodec.decode(delta)))));
         }

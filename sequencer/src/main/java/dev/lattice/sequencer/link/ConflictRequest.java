@@ -40,7 +40,6 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     void storeMark(Conflict conflict) {
         if (!conflict.wordings().isEmpty()) {
-            // From a gateway of release 0.2.0.
             respond.accept(Failures.createPermanent(ErrorCode.FORBIDDEN, "Clients may not store wordings"));
         } else if (conflict.seq() > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(conflict.seq(), document.getCommittedSeq()));
@@ -76,7 +75,6 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     private void addMark(Conflict conflict) {
         if (document.isFreezeAppended()) {
-            // The SDK of release 0.2.0 would repeat its request forever after document_frozen.
             document.awaitCommit(
                     () -> respond.accept(
                             Failures.createPermanent(ErrorCode.FORBIDDEN, "A frozen document takes no marks")),

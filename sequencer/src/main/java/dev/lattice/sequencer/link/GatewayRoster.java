@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
@@ -76,7 +75,6 @@ public final class GatewayRoster {
     void removeSession(LiveSession session) {
         GatewayIdentity identity = identities.remove(session);
         if (identity != null
-                && Feature.GOODBYE.isEnabledAt(identity.release().maxFeatureLevel())
                 && identities.values().stream()
                         .noneMatch(other -> other.gatewayId().equals(identity.gatewayId()))) {
             vanishedAtNanos.put(identity.gatewayId(), loop.getNanoTime());

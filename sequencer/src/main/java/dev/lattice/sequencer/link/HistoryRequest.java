@@ -58,11 +58,11 @@ record HistoryRequest(DocumentLog document, Responder respond) {
         startQuery(1, (reader, headSeq) -> new DocumentResponse.Authors(reader.readAuthors(afterUser)));
     }
 
-    void readRedline(long fromSeq, long toSeq, boolean listsFormatUsers) {
+    void readRedline(long fromSeq, long toSeq) {
         startComparison(
                 fromSeq,
                 toSeq,
-                (comparison, lastSeq) -> RedlineWriter.encodePassages(comparison, listsFormatUsers)
+                (comparison, lastSeq) -> RedlineWriter.encodePassages(comparison)
                         .<DocumentResponse>map(passages -> new DocumentResponse.Redline(lastSeq, passages))
                         .orElseGet(() -> Failures.createPermanent(
                                 ErrorCode.DOCUMENT_TOO_LARGE,

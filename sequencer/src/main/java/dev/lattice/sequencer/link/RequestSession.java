@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
@@ -117,11 +116,7 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.NameAuthor name) {
             LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameAuthor(name));
         } else if (request instanceof DocumentRequest.ReadRedline read) {
-            startHistoryRead(
-                    documentId,
-                    respond,
-                    history -> history.readRedline(
-                            read.fromSeq(), read.toSeq(), context.directory().isEnabled(Feature.FORMAT_USERS)));
+            startHistoryRead(documentId, respond, history -> history.readRedline(read.fromSeq(), read.toSeq()));
         } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {
             startHistoryRead(documentId, respond, history -> history.readRestoringEdit(read.seq(), read.baseSeq()));
         } else if (request instanceof DocumentRequest.NameVersion name) {

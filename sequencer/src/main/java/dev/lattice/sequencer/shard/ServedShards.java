@@ -4,11 +4,9 @@ import dev.lattice.log.LogEntry;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.budget.TaskQueue;
@@ -39,7 +37,6 @@ public final class ServedShards {
     final MemoryBudget budget;
     final StallMeter stalls;
     private final StampClock stampClock;
-    private final ClusterLevel clusterLevel;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
@@ -54,7 +51,6 @@ public final class ServedShards {
         this.loop = environment.loop();
         this.stampClock = new StampClock(loop);
         this.store = environment.store();
-        this.clusterLevel = environment.getClusterLevel();
         this.log = log;
         this.metrics = metrics;
         this.config = config;
@@ -207,7 +203,6 @@ public final class ServedShards {
     /** Keeps a later owner from returning to the document's earlier generation. */
     private void resetLostNonce(DocumentLog document) {
         if (document.getCommittedHead().needsNonceReset()
-                && clusterLevel.isEnabled(Feature.NONCE_RESETS)
                 && document.getUncommittedCount() == 0
                 && document.canAppend()) {
             document.appendRecord(new LogRecord.NonceReset(document.getDocumentId()));
