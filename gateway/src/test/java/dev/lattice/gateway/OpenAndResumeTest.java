@@ -66,7 +66,7 @@ class OpenAndResumeTest {
 
     @Test
     void resumesWithTokenOfEarlierSecretThatIsNowTheClusterKey() {
-        var previous = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 3, createSecret(1));
+        var previous = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 4, createSecret(1));
 
         FakeConnection resumed = resumeFromFirstVersion(restartWithKeys(2, 1), previous.openEditor("alice"));
 
@@ -77,8 +77,8 @@ class OpenAndResumeTest {
     @ExpectedToFail(
             value = "No remaining key verifies the token: history_forbidden",
             withExceptions = AssertionError.class)
-    void resumesWithTokenOfReplacedJwtSecretFromBelowLevel4() {
-        var previous = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 3, createSecret(1));
+    void resumesWithTokenOfReplacedJwtSecretWithoutClusterKey() {
+        var previous = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 4, createSecret(1));
 
         FakeConnection resumed = resumeFromFirstVersion(restartWithKeys(2, 3), previous.openEditor("alice"));
 

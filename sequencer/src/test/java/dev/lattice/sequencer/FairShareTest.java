@@ -9,7 +9,6 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -35,7 +34,6 @@ class FairShareTest {
 
     @BeforeEach
     void createDocuments() {
-        gateway.acceptsParts = true;
         gateway.createDocument("large", LARGE_TEXT);
         gateway.createDocument("other", "x".repeat(200_000) + "\n");
         fixture.runForMillis(5_000);
@@ -214,17 +212,11 @@ class FairShareTest {
     }
 
     @Test
-    void sendsLargeFirstEntryInPartsOnlyToGatewayThatNamesUser() {
-        assertThat(gateway.call("large", new DocumentRequest.ReadEntries(0, 10)))
-                .isInstanceOf(DocumentResponse.Entries.class);
-
-        gateway.user = "reader";
+    void sendsLargeFirstEntryInParts() {
         var last = (DocumentResponse.LargeEntry) gateway.call("large", new DocumentRequest.ReadEntries(0, 10));
 
-        gateway.contentParts.add(last.chunks().joinChunks());
-        assertThat(gateway.contentParts).hasSize(8);
-        assertThat(DeltaCodec.decode(new ByteChunks(gateway.contentParts).joinChunks()))
-                .isEqualTo(Delta.insertAt(0, LARGE_TEXT));
+        assertThat(gateway.contentParts).hasSize(7);
+        assertThat(DeltaCodec.decode(last.chunks().joinChunks())).isEqualTo(Delta.insertAt(0, LARGE_TEXT));
     }
 
     private List<Long> sendRequests(String user, int count, DocumentRequest request) {

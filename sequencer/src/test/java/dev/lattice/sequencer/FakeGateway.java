@@ -6,6 +6,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
@@ -41,10 +42,9 @@ final class FakeGateway {
     boolean liveLinkClosed;
     Map<String, Long> outlierSequencers = Map.of();
 
-    /** False by default, as in a gateway of release 0.1.0. */
-    boolean acceptsParts;
-
     String user = "";
+
+    private final Map<Long, List<byte[]>> partsByRequest = new HashMap<>();
 
     final List<byte[]> contentParts = new ArrayList<>();
 
@@ -77,7 +77,15 @@ final class FakeGateway {
                 DocumentResponse response = DocumentResponse.readFrom(frame);
                 if (response instanceof DocumentResponse.ContentPart part) {
                     contentParts.add(part.bytes());
+                    partsByRequest
+                            .computeIfAbsent(requestId, key -> new ArrayList<>())
+                            .add(part.bytes());
                 } else {
+                    List<byte[]> parts = partsByRequest.remove(requestId);
+                    if (parts != null && response instanceof DocumentResponse.Divisible last) {
+                        parts.add(last.chunks().joinChunks());
+                        response = last.withChunks(new ByteChunks(parts));
+                    }
                     assertThat(responses.put(requestId, response)).isNull();
                 }
             }
@@ -144,17 +152,12 @@ final class FakeGateway {
 
     long sendRequest(String documentId, DocumentRequest request) {
         long requestId = ++nextRequestId;
-        requestLink.send(writer -> {
-            request.writeTo(writer.writeVarint(requestId).writeString(documentId));
-            if (acceptsParts) {
-                writer.writeBoolean(true).writeString(user);
-            }
-        });
+        requestLink.send(new RequestFrame(requestId, documentId, request, user));
         return requestId;
     }
 
     void cancelRequest(long requestId) {
-        requestLink.send(new RequestFrame(requestId, "", new DocumentRequest.Cancel(), true, user));
+        requestLink.send(new RequestFrame(requestId, "", new DocumentRequest.Cancel(), user));
     }
 
     boolean hasResponse(long requestId) {

@@ -7,6 +7,7 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Author;
@@ -245,11 +246,11 @@ class HistoryTest {
         List<Author> authors = IntStream.rangeClosed(0, Author.PAGE_SIZE)
                 .mapToObj(index -> new Author("u" + (1000 + index), "Name " + index))
                 .toList();
-        call(new DocumentRequest.NameAuthor(new Author("u1000", "Earlier name")));
-        authors.stream().skip(2).forEach(author -> call(new DocumentRequest.NameAuthor(author)));
+        editAs(new Author("u1000", "Earlier name"));
+        authors.stream().skip(2).forEach(this::editAs);
         fixture.runForMillis(2000);
         fixture.log.appliesEntries = appliesLaterRecords;
-        authors.stream().limit(2).forEach(author -> call(new DocumentRequest.NameAuthor(author)));
+        authors.stream().limit(2).forEach(this::editAs);
         fixture.runForMillis(2000);
         fixture.log.failOver(0);
 
@@ -310,7 +311,6 @@ class HistoryTest {
     @Test
     void refusesExcessHistoryRequestsAndStillServesEditsAndOpens() {
         fixture.disk.setMaxDelay(Duration.ofMillis(30));
-        gateway.acceptsParts = true;
         gateway.user = "alice";
         long lastRequestId = 0;
         for (int count = 0; count < 200; count++) {
@@ -367,6 +367,14 @@ class HistoryTest {
         var edit = (DocumentResponse.Edit) call(new DocumentRequest.ReadRestoringEdit(seq, baseSeq));
         return new DocumentRequest.SubmitEdit(
                 user, RestoreClientId.createClientId(seq, baseSeq), 1, baseSeq, edit.delta());
+    }
+
+    private void editAs(Author author) {
+        byte[] delta = DeltaCodec.encode(Delta.insertAt(0, "x"));
+        String clientId = author.name().replace(' ', '-');
+        assertThat(call(new DocumentRequest.SubmitEdit(
+                        author.user(), clientId, 1, 1, delta, Originals.NONE, author.name(), 0)))
+                .isInstanceOf(DocumentResponse.Committed.class);
     }
 
     private DocumentResponse call(DocumentRequest request) {

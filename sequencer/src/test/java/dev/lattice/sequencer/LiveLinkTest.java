@@ -7,7 +7,6 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -197,21 +196,6 @@ class LiveLinkTest {
         gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x".repeat(2_000_000))));
 
         assertThat(reader.takeMessage(Entries.class)).isEqualTo(new Entries(1, 3, List.of()));
-    }
-
-    @Test
-    void relaysPresenceToOtherSubscribersOnly() {
-        gateway.subscribe(DOCUMENT_ID);
-        reader.subscribe(DOCUMENT_ID);
-        byte[] participant = new Participant("user", "typist", "Ada", true, 1, 0, 0).toBytes();
-
-        gateway.sendMessage(new GatewayMessage.Presence(1, List.of(participant)));
-        fixture.runForMillis(50);
-
-        assertThat(reader.takeMessage(OwnerMessage.Presence.class).participants())
-                .containsExactly(participant);
-        assertThat(gateway.listMessages(OwnerMessage.Presence.class)).isEmpty();
-        assertThat(fixture.log.getRecordCount()).isEqualTo(1);
     }
 
     @Test

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestClient {
     private static final int MAX_PENDING_REQUESTS = 16_384;
-    private static final boolean ACCEPTS_PARTS = true;
     /** Covers the longest failover that the service promises. */
     private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Applies while a responsive owner holds the request. */
@@ -156,8 +155,7 @@ public final class RequestClient {
             call.requestId = ++lastRequestId;
             sentCalls.put(call.requestId, call);
 
-            requestLink.link.send(
-                    new RequestFrame(call.requestId, call.documentId, call.request, ACCEPTS_PARTS, call.job.getUser()));
+            requestLink.link.send(new RequestFrame(call.requestId, call.documentId, call.request, call.job.getUser()));
         }
     }
 
@@ -165,8 +163,8 @@ public final class RequestClient {
         if (call.link != null) {
             sentCalls.remove(call.requestId);
 
-            call.link.link.send(new RequestFrame(
-                    call.requestId, call.documentId, new DocumentRequest.Cancel(), ACCEPTS_PARTS, Job.NO_USER));
+            call.link.link.send(
+                    new RequestFrame(call.requestId, call.documentId, new DocumentRequest.Cancel(), Job.NO_USER));
             call.link = null;
             call.outcomeUnknown = true;
         }

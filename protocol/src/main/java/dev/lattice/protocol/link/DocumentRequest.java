@@ -48,7 +48,6 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ListVersions.TYPE ->
                 new ListVersions(fields.readVarint(), fields.readVarint32(), fields.readBoolean());
             case NameVersion.TYPE -> new NameVersion(fields.readVarint(), fields.readString());
-            case NameAuthor.TYPE -> new NameAuthor(Author.readFrom(fields));
             case ListAuthors.TYPE -> new ListAuthors(fields.readString());
             case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
@@ -298,21 +297,6 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq).writeString(name);
-        }
-    }
-
-    /** Stores a display name. Answered by {@code Committed}. */
-    record NameAuthor(Author author) implements DocumentRequest {
-        public static final int TYPE = 24;
-
-        @Override
-        public int getType() {
-            return TYPE;
-        }
-
-        @Override
-        public void writeFields(ByteWriter writer) {
-            author.writeTo(writer);
         }
     }
 

@@ -145,8 +145,7 @@ public sealed interface DocumentResponse extends TypedMessage {
     }
 
     /**
-     * The next bytes of a large {@link Divisible}, which follows with the same {@code requestId} and the last bytes. Sent
-     * only if {@link RequestFrame#acceptsPartsOf}.
+     * The next bytes of a large {@link Divisible}, which follows with the same {@code requestId} and the last bytes.
      *
      * @param totalBytes of all parts and the last bytes
      */

@@ -41,7 +41,6 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.hasRemaining() ? fields.readBytes() : Submit.NO_DECLARATION);
             case Goodbye.TYPE -> new Goodbye();
             case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
-            case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case PresenceChanges.TYPE ->
                 new PresenceChanges(
                         fields.readVarint32(), fields.readList(ByteReader::readBytes), fields.readBoolean());
@@ -251,21 +250,6 @@ public sealed interface GatewayMessage extends TypedMessage {
             writer.writeVarint(subscriptionId)
                     .writeList(participants, ByteWriter::writeBytes)
                     .writeBoolean(requestsList);
-        }
-    }
-
-    /** Encoded participants, for the document's other subscribers. Sent below feature level 3. */
-    record Presence(int subscriptionId, List<byte[]> participants) implements GatewayMessage {
-        public static final int TYPE = 5;
-
-        @Override
-        public int getType() {
-            return TYPE;
-        }
-
-        @Override
-        public void writeFields(ByteWriter writer) {
-            writer.writeVarint(subscriptionId).writeList(participants, ByteWriter::writeBytes);
         }
     }
 

@@ -46,12 +46,6 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                 lifecycle -> lifecycle.deleteDocument(request));
     }
 
-    void nameAuthor(DocumentRequest.NameAuthor request) {
-        appendRecord(
-                new LogRecord.AuthorName(document.getDocumentId(), request.author()),
-                () -> respond.accept(new DocumentResponse.Committed(0)));
-    }
-
     void nameVersion(DocumentRequest.NameVersion request, @Nullable RequestKey key) {
         if (request.seq() > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(request.seq(), document.getCommittedSeq()));

@@ -54,11 +54,6 @@ final class LiveSession implements LinkListener {
         GatewayMessage message = GatewayMessage.readFrom(frame);
         if (message instanceof GatewayMessage.Submit submit) {
             handleSubmit(submit);
-        } else if (message instanceof GatewayMessage.Presence presence) {
-            Subscription subscription = subscriptions.get(presence.subscriptionId());
-            if (subscription != null && subscription.topic != null) {
-                subscription.topic.relayPresence(subscription, presence.participants());
-            }
         } else if (message instanceof GatewayMessage.PresenceChanges changes) {
             Subscription subscription = subscriptions.get(changes.subscriptionId());
             if (subscription != null && subscription.topic != null) {

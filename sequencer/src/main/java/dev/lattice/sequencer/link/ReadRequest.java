@@ -5,7 +5,6 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ContentCompression;
 import dev.lattice.protocol.link.DocumentResponse;
-import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.document.ContentLoader;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -163,9 +162,7 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
     }
 
     private DocumentResponse readStoredPage(DocumentReader reader, long generation, long afterSeq, int count) {
-        if (afterSeq == 0
-                && !respond.job().getUser().equals(Job.NO_USER)
-                && reader.readFirstContentSize() > MAX_PAGE_BYTES) {
+        if (afterSeq == 0 && reader.readFirstContentSize() > MAX_PAGE_BYTES) {
             DocumentReader.FirstEntry first = reader.readFirstEntry();
             return new DocumentResponse.LargeEntry(generation, 1, first.header(), first.content());
         }

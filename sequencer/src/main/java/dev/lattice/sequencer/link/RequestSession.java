@@ -113,8 +113,6 @@ public final class RequestSession implements LinkListener {
             startHistoryRead(documentId, respond, history -> history.listVersions(list));
         } else if (request instanceof DocumentRequest.ListAuthors list) {
             startHistoryRead(documentId, respond, history -> history.listAuthors(list.afterUser()));
-        } else if (request instanceof DocumentRequest.NameAuthor name) {
-            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameAuthor(name));
         } else if (request instanceof DocumentRequest.ReadRedline read) {
             startHistoryRead(documentId, respond, history -> history.readRedline(read.fromSeq(), read.toSeq()));
         } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {

@@ -39,8 +39,7 @@ final class ResponseSender {
 
     void sendResponse(RequestFrame frame, DocumentResponse response, Job job) {
         if (response instanceof DocumentResponse.Divisible divisible
-                && divisible.chunks().size() > DocumentResponse.MAX_UNSPLIT_BYTES
-                && frame.acceptsPartsOf(divisible)) {
+                && divisible.chunks().size() > DocumentResponse.MAX_UNSPLIT_BYTES) {
             transfers.add(new Transfer(frame.requestId(), divisible, job, 0));
         } else {
             answers.add(new Answer(frame.requestId(), response, job));

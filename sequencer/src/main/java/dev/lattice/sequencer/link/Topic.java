@@ -139,14 +139,6 @@ final class Topic implements DocumentLog.Listener {
         }
     }
 
-    void relayPresence(Subscription source, List<byte[]> changes) {
-        for (Subscription subscription : subscriptions) {
-            if (subscription != source && subscription.session.isWritable()) {
-                subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, changes));
-            }
-        }
-    }
-
     private void broadcastPresence(List<byte[]> changes) {
         for (Subscription subscription : subscriptions) {
             if (subscription.session.isWritable()) {
