@@ -7,6 +7,7 @@ import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -79,7 +80,7 @@ public final class LevelMigration {
             Map<String, Versioned<NodeStatus>> earlier,
             Map<String, Versioned<NodeStatus>> later) {
         List<String> runningIds = later.keySet().stream()
-                .filter(nodeId -> !later.get(nodeId).equals(earlier.get(nodeId)))
+                .filter(nodeId -> !Objects.equals(later.get(nodeId), earlier.get(nodeId)))
                 .toList();
         if (!runningIds.isEmpty()) {
             throw new IllegalStateException(
