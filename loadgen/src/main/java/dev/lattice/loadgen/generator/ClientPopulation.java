@@ -70,8 +70,9 @@ final class ClientPopulation {
         startSdkProcesses();
         for (ActiveDocument document : activeDocuments) {
             DocumentShare share = document.getShare();
+            int typistIndex = 0;
             for (TypingRecord record : document.getTypists()) {
-                scheduleTypist(document, record);
+                scheduleTypist(document, share.getKeysPerSecond(typistIndex++), record);
             }
             for (int index = 0; index < share.readers(); index++) {
                 SdkProcess process = assignSdkProcess();
@@ -149,10 +150,10 @@ final class ClientPopulation {
                 : null;
     }
 
-    private void scheduleTypist(ActiveDocument document, TypingRecord record) {
+    private void scheduleTypist(ActiveDocument document, double keysPerSecond, TypingRecord record) {
         DocumentGroup group = document.getShare().group();
         SdkProcess process = assignSdkProcess();
-        var keyboard = new Keyboard(process == null ? getNextLoop() : process.loop, group, record, random.split());
+        var keyboard = new Keyboard(process == null ? getNextLoop() : process.loop, group, keysPerSecond, record, random.split());
         boolean keepsCopy = drawKeepsCopy();
         if (process == null) {
             scheduleOpen(

@@ -20,7 +20,7 @@ final class Keyboard {
     private final KeystrokeSchedule schedule;
     private final long endNanos;
 
-    Keyboard(GeneratorLoop loop, DocumentGroup group, TypingRecord record, SplittableRandom random) {
+    Keyboard(GeneratorLoop loop, DocumentGroup group, double keysPerSecond, TypingRecord record, SplittableRandom random) {
         this.loop = loop;
         this.record = record;
         source = new KeystrokeSource(random.split(), group, record);
@@ -30,7 +30,7 @@ final class Keyboard {
         endNanos = group.causesOverload()
                 ? Math.min(loop.getStopNanos(), TimeUnit.SECONDS.toNanos(warmupSeconds + group.overloadEndSecond()))
                 : loop.getStopNanos();
-        schedule = new KeystrokeSchedule(random, group.keysPerSecond(), startNanos);
+        schedule = new KeystrokeSchedule(random, keysPerSecond, startNanos);
         if (warmupSeconds > 1 && !group.causesOverload()) {
             // A document's first edit loads its snapshot, which must not look like the effect of a later fault.
             schedule.ensureKeystrokeBefore(TimeUnit.SECONDS.toNanos(warmupSeconds - 1));

@@ -98,9 +98,11 @@ public final class ReportFormatter {
                 getCount(Counter.SENT_PRESENCE_MESSAGES) / durationSeconds,
                 getCount(Counter.SENT_OTHER_MESSAGES) / durationSeconds);
         for (DocumentGroup group : plan.workload().groups()) {
+            int agentCount = group.documents() * group.agents();
             appendLine(
-                    "  %s: %,d documents, %,d typists at %.2f keys/s",
-                    group.name(), group.documents(), group.countAllTypists(), group.keysPerSecond());
+                    "  %s: %,d documents, %,d typists at %.2f keys/s%s",
+                    group.name(), group.documents(), group.countAllTypists() - agentCount, group.keysPerSecond(),
+                    agentCount == 0 ? "" : ", %d agents at %d edits/s".formatted(agentCount, DocumentGroup.AGENT_EDITS_PER_SECOND));
         }
     }
 

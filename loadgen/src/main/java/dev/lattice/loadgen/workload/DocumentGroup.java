@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxTypists if above {@code typists}, the counts follow a Pareto distribution that is cut off here
  * @param paretoShape the shape of that distribution; smaller is more skewed
  * @param slowReaders clients per document of which half read 5% of the time, and half not until typing stops
+ * @param agents how many of each document's typists stream {@link #AGENT_EDITS_PER_SECOND}, not {@code keysPerSecond}
  * @param pasteShare the share of keystrokes that paste
  * @param pasteCharacters the longest paste
  * @param sharedCharacters if positive, all typing is in clauses of this length, whose words anybody deletes and formats
@@ -35,6 +36,7 @@ public record DocumentGroup(
         double readersPerTypist,
         int slowReaders,
         double keysPerSecond,
+        int agents,
         double pasteShare,
         int pasteCharacters,
         int sharedCharacters,
@@ -43,6 +45,8 @@ public record DocumentGroup(
         int overloadEndSecond,
         LatencyBound latencyBound,
         ScaledQuantity scaleBy) {
+    public static final int AGENT_EDITS_PER_SECOND = 60;
+
     private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
     /** When the time bounds of the promises apply to a group. */
@@ -77,6 +81,7 @@ public record DocumentGroup(
         Ranges.require("readersPerTypist", readersPerTypist, 0, 1e5);
         Ranges.require("slowReaders", slowReaders, 0, 1e5);
         Ranges.require("keysPerSecond", keysPerSecond, 0.001, 1e5);
+        Ranges.require("agents", agents, 0, typists);
         Ranges.require("pasteShare", pasteShare, 0, 0.5);
         Ranges.require("pasteCharacters", pasteCharacters, 1, 2e6);
         Ranges.require("sharedCharacters", sharedCharacters, 0, characterSigma > 0 ? 0 : characters / 2);

@@ -19,10 +19,15 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
     /**
      * The clients that one generator runs on one document.
      *
+     * @param agents how many of the {@code typists} are agents
      * @param shared whether other generators have typists on the document
      */
     public record DocumentShare(
-            String documentId, DocumentGroup group, int typists, int readers, int slowReaders, boolean shared) {
+            String documentId, DocumentGroup group, int typists, int agents, int readers, int slowReaders, boolean shared) {
+        public double getKeysPerSecond(int typistIndex) {
+            return typistIndex < agents ? DocumentGroup.AGENT_EDITS_PER_SECOND : group.keysPerSecond();
+        }
+
         public int countClients() {
             return typists + readers + slowReaders;
         }
@@ -63,6 +68,7 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
                             getDocumentId(group, documentIndex),
                             group,
                             divideCount(typists, part, span),
+ divideCount(group.agents(), part, span),
                             divideCount(group.countReaders(documentIndex), part, span),
                             divideCount(group.slowReaders(), part, span),
                             span > 1));

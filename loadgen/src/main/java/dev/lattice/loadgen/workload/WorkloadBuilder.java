@@ -25,6 +25,8 @@ public final class WorkloadBuilder {
             "hot-room",
             "closing-call",
             "closing-call-short",
+            "audience",
+            "agents",
             "many-documents",
             "peak",
             "faults",
