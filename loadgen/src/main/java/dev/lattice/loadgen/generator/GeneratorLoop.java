@@ -39,6 +39,13 @@ import org.slf4j.LoggerFactory;
 final class GeneratorLoop implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(GeneratorLoop.class);
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /**
+     * On loopback, a server's send pays for waking the receiving thread, which it would not for a remote client. The
+     * wait counts as latency. See journal/load-generator.md.
+     */
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final Measurements measurements = new Measurements();
@@ -96,6 +103,7 @@ final class GeneratorLoop implements AutoCloseable {
 
     void startClock(RunClock runClock) {
         clock = runClock;
+        loop.setPollInterval(() -> POLL_INTERVAL_NANOS);
         probeLag(0);
     }
 
