@@ -85,6 +85,9 @@
           <systemPropertyVariables>
             <lattice.home>${project.basedir}/..</lattice.home>
           </systemPropertyVariables>
+          <environmentVariables>
+            <LATTICE_JIT_WARMUP>0s</LATTICE_JIT_WARMUP>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

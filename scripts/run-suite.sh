@@ -9,6 +9,9 @@ core_count=$(nproc)
 readonly seed=$((1 + LATTICE_TEST_SEED))
 conformance_test=(node conformance/dist/src/main.js --seed "$seed")
 
+# A warm-up would lengthen each start and restart, so only one suite keeps that default.
+[[ $suite == closing-call ]] || export LATTICE_JIT_WARMUP=0s
+
 # The packages that have a suite of their own. Every other test runs in java-units or java-cli.
 declare -rA JAVA_PACKAGES=(
   ["java-coordination"]=coordination ["java-simulation"]=simulation

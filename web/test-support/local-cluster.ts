@@ -28,7 +28,10 @@ export interface TokenOptions {
 
 /** Runs `./lattice` and returns its standard output. Rejects if the exit code is not 0. */
 export async function runLattice(...commandArguments: string[]): Promise<string> {
-  const { stdout } = await promisify(execFile)(LAUNCHER_PATH, commandArguments, { maxBuffer: 64 << 20 });
+  const { stdout } = await promisify(execFile)(LAUNCHER_PATH, commandArguments, {
+    maxBuffer: 64 << 20,
+    env: { ...process.env, LATTICE_JIT_WARMUP: "0s" },
+  });
   return stdout.trim();
 }
 

@@ -1,6 +1,7 @@
 package dev.lattice.cli.bench;
 
 import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.cli.warmup.JitWarmup;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.cluster.FaultInjector;
 import dev.lattice.loadgen.cluster.ServerSampler;
@@ -77,6 +78,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Mixin
     private OwnClusterOptions ownClusterOptions;
+
+    @Mixin
+    private JitWarmup warmup;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
     private @Nullable Long seed;
@@ -223,8 +227,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Generators createGenerators(RunPlan plan, Target target, @Nullable LocalCluster cluster, Path directory)
-            throws IOException {
+            throws IOException, InterruptedException {
         if (plan.generatorCount() == 1 && listenAddress == null) {
+            warmup.runGeneratorWarmup(target);
             return new Generators.InProcess(
                     new LoadGenerator(plan, 0, target, threadCount, BenchCommand::printProgress));
         }
@@ -235,6 +240,7 @@ public final class BenchCommand implements Callable<Integer> {
                 BenchCommand::printProgress);
         if (listenAddress == null) {
             var arguments = new ArrayList<>(targetOptions.listArguments(cluster));
+            arguments.addAll(warmup.listArguments());
             int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
             arguments.add("--threads=" + Objects.requireNonNullElse(threadCount, Math.min(4, coreShare)));
             generators.startProcesses(arguments);

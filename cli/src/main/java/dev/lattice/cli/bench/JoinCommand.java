@@ -1,5 +1,6 @@
 package dev.lattice.cli.bench;
 
+import dev.lattice.cli.warmup.JitWarmup;
 import dev.lattice.loadgen.floor.FloorGenerator;
 import dev.lattice.loadgen.floor.FloorTopology;
 import dev.lattice.loadgen.generator.LoadGenerator;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Option;
 final class JoinCommand implements Callable<Integer> {
     @Mixin
     private TargetOptions targetOptions;
+
+    @Mixin
+    private JitWarmup warmup;
 
     @ArgGroup(exclusive = false, heading = "For `bench floor`, instead of a cluster:%n")
     private @Nullable RelayOptions relayOptions;
@@ -46,6 +50,7 @@ final class JoinCommand implements Callable<Integer> {
             return 0;
         }
         Target target = targetOptions.createTarget(targetOptions.openLocalCluster());
+        warmup.runGeneratorWarmup(target);
         try (var link = RunLink.connectToLeader(leaderAddress)) {
             RunLink.Assignment assignment = link.receiveAssignment();
             Consumer<String> progress =

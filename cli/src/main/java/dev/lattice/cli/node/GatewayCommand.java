@@ -145,9 +145,8 @@ public final class GatewayCommand implements Callable<Integer> {
         }
         var process = new NodeProcess(options);
         warmup.runWarmup(
-                1,
+                new JitWarmup.Topology(1, credentials, certificateFile != null),
                 Path.of(System.getProperty("java.io.tmpdir")),
-                credentials,
                 () -> OutageDetector.createForGateway(sequencers, credentials));
         if (publicMetrics) {
             config.metricsSupplier(process.getMetrics()::scrape);

@@ -90,9 +90,8 @@ public final class SequencerCommand implements Callable<Integer> {
         var process = new NodeProcess(options);
         Ensemble ensemble = Ensemble.parse(coordinators, credentials);
         warmup.runWarmup(
-                WARMUP_SEQUENCER_COUNT,
+                new JitWarmup.Topology(WARMUP_SEQUENCER_COUNT, credentials, false),
                 dataDirectory,
-                credentials,
                 () -> OutageDetector.createForSequencer(nodeId, SequencerDisk.exists(dataDirectory), ensemble));
         var loop = new NettyEventLoop("sequencer");
         var network = new NettyNetwork(loop, credentials);

@@ -1,5 +1,6 @@
 package dev.lattice.cli.warmup;
 
+import dev.lattice.cli.security.CredentialsCommand;
 import dev.lattice.coordination.ClusterCreator;
 import dev.lattice.gateway.auth.JwtVerifier;
 import dev.lattice.gateway.netty.GatewayConfig;
@@ -24,12 +25,15 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.operator.OperatorCreationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,8 @@ final class WarmupCluster implements AutoCloseable {
     /** The last one runs first, so that a store closes after the threads that use it have ended. */
     private final ArrayDeque<Runnable> closeTasks = new ArrayDeque<>();
 
+    private @Nullable ClusterCredentials clientTls;
+
     WarmupCluster(@Nullable ClusterCredentials credentials) {
         this.credentials = credentials;
     }
@@ -77,6 +83,18 @@ final class WarmupCluster implements AutoCloseable {
         }
     }
 
+    /** Gives later gateways a certificate, which it writes to {@code directory}. */
+    void enableClientTls(Path directory) throws IOException, GeneralSecurityException, OperatorCreationException {
+        clientTls = CredentialsCommand.generateCredentials(
+                directory, List.of(new GeneralName(GeneralName.iPAddress, HOST)));
+    }
+
+    /** Returns the authority that clients must trust, or null without TLS. */
+    @Nullable
+    Path findCaFile() {
+        return clientTls == null ? null : clientTls.getAuthorityFile();
+    }
+
     GatewayServer startGateway(String gatewayId, byte[] secret) {
         var config = GatewayConfig.builder(
                 gatewayId,
@@ -87,14 +105,17 @@ final class WarmupCluster implements AutoCloseable {
         if (credentials != null) {
             config.clusterCredentials(credentials);
         }
+        if (clientTls != null) {
+            config.tls(clientTls.getCertificateFile(), clientTls.getKeyFile());
+        }
         GatewayServer gateway = GatewayServer.start(config.build(), createRegistry());
         closeTasks.push(gateway::close);
         readinessChecks.add(gateway::isReady);
         return gateway;
     }
 
-    static URI getUrl(GatewayServer gateway) {
-        return URI.create("http://" + HOST + ":" + gateway.getPort());
+    URI getUrl(GatewayServer gateway) {
+        return URI.create((clientTls == null ? "http://" : "https://") + HOST + ":" + gateway.getPort());
     }
 
     void waitUntilReady() throws InterruptedException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.DurationParser;
 import dev.lattice.cli.LatticeCommand;
+import dev.lattice.cli.warmup.JitWarmup.Topology;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,28 +22,35 @@ class JitWarmupTest {
 
     @Test
     void completesAndLeavesNoFiles() throws InterruptedException {
-        assertThat(createWarmup("--jit-warmup=1s").runWarmup(3, directory, null, Assertions::fail))
+        assertThat(createWarmup("--jit-warmup=1s").runWarmup(new Topology(3, null, true), directory, Assertions::fail))
                 .isTrue();
 
         assertThat(directory).isEmptyDirectory();
     }
 
     @Test
+    void completesByDefaultWithoutCredentials() throws InterruptedException {
+        assertThat(createWarmup().runWarmup(new Topology(1, null, false), directory, null))
+                .isTrue();
+    }
+
+    @Test
     void returnsWithoutThrowingIfDirectoryIsUnusable() throws IOException, InterruptedException {
         Path regularFile = Files.createFile(directory.resolve("file"));
 
-        assertThat(createWarmup("--jit-warmup=1s").runWarmup(1, regularFile, null, Assertions::fail))
+        assertThat(createWarmup("--jit-warmup=1s")
+                        .runWarmup(new Topology(1, null, false), regularFile, Assertions::fail))
                 .isFalse();
     }
 
     @Test
-    void skipsByDefaultOnOneMachineAndDeletesFilesOfKilledWarmups() throws IOException, InterruptedException {
+    void skipsForZeroDurationAndDeletesFilesOfKilledWarmups() throws IOException, InterruptedException {
         long liveProcessId = ProcessHandle.current().parent().orElseThrow().pid();
         Path inUse = Files.createDirectory(directory.resolve("lattice-warmup-" + liveProcessId + "-1"));
         Files.createDirectories(directory.resolve("lattice-warmup-" + Integer.MAX_VALUE + "-1/store"));
         Files.createDirectory(directory.resolve("lattice-warmup-1234567890123456789"));
 
-        assertThat(createWarmup().runWarmup(3, directory, null, Assertions::fail))
+        assertThat(createWarmup("--jit-warmup=0s").runWarmup(new Topology(3, null, false), directory, Assertions::fail))
                 .isFalse();
 
         assertThat(directory.toFile().listFiles()).containsExactly(inUse.toFile());
@@ -61,7 +69,11 @@ class JitWarmupTest {
             }
         };
 
-        assertThat(createWarmup().runWarmup(1, directory, new ClusterCredentials(credentialsDirectory), () -> detector))
+        assertThat(createWarmup()
+                        .runWarmup(
+                                new Topology(1, new ClusterCredentials(credentialsDirectory), false),
+                                directory,
+                                () -> detector))
                 .isFalse();
 
         assertThat(wasAwaited).isTrue();

@@ -194,8 +194,7 @@ public final class FloorGenerator implements AutoCloseable {
         }
 
         void startTyping(SplittableRandom random) {
-            var schedule =
-                    new KeystrokeSchedule(random, document.share().getKeysPerSecond(index), 0);
+            var schedule = new KeystrokeSchedule(random, document.share().getKeysPerSecond(index), 0);
             if (workload.warmupSeconds() > 1) {
                 schedule.ensureKeystrokeBefore((workload.warmupSeconds() - 1) * SECOND_NANOS);
             }

@@ -153,7 +153,8 @@ final class ClientPopulation {
     private void scheduleTypist(ActiveDocument document, double keysPerSecond, TypingRecord record) {
         DocumentGroup group = document.getShare().group();
         SdkProcess process = assignSdkProcess();
-        var keyboard = new Keyboard(process == null ? getNextLoop() : process.loop, group, keysPerSecond, record, random.split());
+        var keyboard = new Keyboard(
+                process == null ? getNextLoop() : process.loop, group, keysPerSecond, record, random.split());
         boolean keepsCopy = drawKeepsCopy();
         if (process == null) {
             scheduleOpen(

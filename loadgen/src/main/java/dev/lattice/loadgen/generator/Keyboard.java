@@ -20,7 +20,12 @@ final class Keyboard {
     private final KeystrokeSchedule schedule;
     private final long endNanos;
 
-    Keyboard(GeneratorLoop loop, DocumentGroup group, double keysPerSecond, TypingRecord record, SplittableRandom random) {
+    Keyboard(
+            GeneratorLoop loop,
+            DocumentGroup group,
+            double keysPerSecond,
+            TypingRecord record,
+            SplittableRandom random) {
         this.loop = loop;
         this.record = record;
         source = new KeystrokeSource(random.split(), group, record);

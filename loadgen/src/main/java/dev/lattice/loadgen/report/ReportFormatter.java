@@ -101,8 +101,13 @@ public final class ReportFormatter {
             int agentCount = group.documents() * group.agents();
             appendLine(
                     "  %s: %,d documents, %,d typists at %.2f keys/s%s",
-                    group.name(), group.documents(), group.countAllTypists() - agentCount, group.keysPerSecond(),
-                    agentCount == 0 ? "" : ", %d agents at %d edits/s".formatted(agentCount, DocumentGroup.AGENT_EDITS_PER_SECOND));
+                    group.name(),
+                    group.documents(),
+                    group.countAllTypists() - agentCount,
+                    group.keysPerSecond(),
+                    agentCount == 0
+                            ? ""
+                            : ", %d agents at %d edits/s".formatted(agentCount, DocumentGroup.AGENT_EDITS_PER_SECOND));
         }
     }
 

@@ -23,7 +23,13 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
      * @param shared whether other generators have typists on the document
      */
     public record DocumentShare(
-            String documentId, DocumentGroup group, int typists, int agents, int readers, int slowReaders, boolean shared) {
+            String documentId,
+            DocumentGroup group,
+            int typists,
+            int agents,
+            int readers,
+            int slowReaders,
+            boolean shared) {
         public double getKeysPerSecond(int typistIndex) {
             return typistIndex < agents ? DocumentGroup.AGENT_EDITS_PER_SECOND : group.keysPerSecond();
         }
@@ -68,7 +74,7 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
                             getDocumentId(group, documentIndex),
                             group,
                             divideCount(typists, part, span),
- divideCount(group.agents(), part, span),
+                            divideCount(group.agents(), part, span),
                             divideCount(group.countReaders(documentIndex), part, span),
                             divideCount(group.slowReaders(), part, span),
                             span > 1));
