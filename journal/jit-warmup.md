@@ -44,3 +44,24 @@ A restarted gateway or sequencer is ready after 16 s (one run each, JDK 25, six 
 
 The warm-up loaded each of its 151 documents once, which is too few for the optimizing compiler. One of a sequencer's three private nodes now has a cache of 512 KiB, and evicts and loads throughout.
 Its own gain is not measured: the one pair of runs, at a load average of 130, showed no fewer compilations during the first keystrokes (505 against 371).
+
+## Every process, until the compilers are idle
+
+A local cluster still started cold, and so did the load generators. At a quarter of the peak, p99 with the first seconds was 1.2 to 2.4 s. I expected the servers to be the cause.
+CPU time per thread in seconds 2 to 4 showed otherwise: the eight generators' compilers took 16 of the 32 cores, and those of the 13 servers 3.4.
+
+Nodes and generators now all warm up by default. The default ends after half a second in which the compilers worked for under 50 ms, so a JVM with C1 only does not wait for C2's duration. It covers TLS to clients if the gateway has a certificate.
+
+A quarter of the peak on 32 idle AMD EPYC cores, JDK 17, one run each, with [polling generators](load-generator.md#polling):
+
+| Servers | Generators | p99 of the first 2 s | p99 with the first seconds, worst class | µs per keystroke |
+|---|---|---|---|---|
+| Cold | Cold | 1,608 ms | 2,437 ms | 532 |
+| Cold (release 0.4.0) | Warm | 865 ms | 530 ms | 466 |
+| Warm | Warm | 129 ms | 59 ms | 474 |
+| Warm, JDK 25 | Warm, JDK 25 | 159 ms | 71 ms | 603, with a core of concurrent marking |
+
+**Costs.** A local cluster is ready about 15 s later. The first version left 250 to 390 MB of garbage in each node, because `System.gc` is concurrent there; a full collection brought resident memory from 570 and 790 MB to 290 and 320.
+The workload `rolling-restart` needs 180 s instead of 90.
+
+**Not built: an AOT cache.** A node that users wait for still starts cold, since slow service is better than none. JDK 25's cache would halve its slow seconds, but it needs a training run for each JDK build and role, and does nothing on JDK 17.

@@ -79,3 +79,11 @@ their lag did not separate from the others'. The collector's log showed the caus
 
 The two changes in the last row were not separated. `/proc/net/snmp` was a wrong source for packets: it also counts the segments of the test network's
 tunnel, and showed 100,000 a second where the interface carried 51,000. `bench probe` reads interfaces instead.
+
+## Polling
+
+At a quarter of the peak, the gateways' loops took 1.2 cores in user mode and 4.5 in the kernel: 20 µs for each of 223,000 sends a second. On loopback, a send also wakes the receiving thread, which on a virtual machine
+needs an interrupt between cores. No server pays that for a remote client. Generators now read their sockets once a millisecond, and the wait counts as latency; timers stay exact, and the checks are unchanged.
+
+With the servers of 0.4.0, the gateways' kernel time fell from 4.5 cores (three runs) to 2.8 (one run), and the generators' loops from 8.8 to 6.4. So that release takes 466 µs per keystroke with this generator, against 569 to 706 with its own.
+This is no gain of the product. Compare releases with one generator, through `--server-release`. Two loops per generator instead of four saved the generators 0.5 cores and the servers nothing.
