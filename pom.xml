@@ -19,6 +19,7 @@
     <module>history</module>
     <module>conflict</module>
     <module>sequencer</module>
+    <module>archive</module>
     <module>docx</module>
     <module>gateway</module>
     <module>client</module>
@@ -84,6 +85,11 @@
       <dependency>
         <groupId>dev.lattice</groupId>
         <artifactId>lattice-sequencer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.lattice</groupId>
+        <artifactId>lattice-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.lattice</groupId>
+      <artifactId>lattice-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.lattice</groupId>
       <artifactId>lattice-coordination</artifactId>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package dev.lattice.cli;
 import dev.lattice.cli.admin.AdminCommand;
 import dev.lattice.cli.bench.BenchCommand;
 import dev.lattice.cli.local.ClusterCommand;
+import dev.lattice.cli.node.ArchiverCommand;
 import dev.lattice.cli.node.CoordinatorCommand;
 import dev.lattice.cli.node.GatewayCommand;
 import dev.lattice.cli.node.SequencerCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             GatewayCommand.class,
             SequencerCommand.class,
             CoordinatorCommand.class,
+            ArchiverCommand.class,
             TokenCommand.class,
             AdminCommand.class,
             BenchCommand.class,

@@ -18,7 +18,7 @@ class ConfigurationDocumentationTest {
     @Test
     void manualListsExactlyTheOptionsOfTheNodes() throws IOException {
         var commands = LatticeCommand.createCommandLine().getSubcommands();
-        Set<String> actualOptions = Stream.of("coordinator", "sequencer", "gateway")
+        Set<String> actualOptions = Stream.of("coordinator", "sequencer", "gateway", "archiver")
                 .flatMap(role -> Objects.requireNonNull(commands.get(role)).getCommandSpec().options().stream())
                 .filter(option -> !option.usageHelp() && !option.versionHelp() && !option.hidden())
                 .map(OptionSpec::longestName)

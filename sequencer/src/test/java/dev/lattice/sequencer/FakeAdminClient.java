@@ -37,7 +37,10 @@ final class FakeAdminClient {
     Object sendRequest(AdminRequest request, Function<ByteReader, ?> readResult) {
         link.send(request);
         simulation.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(5));
-        var response = new ByteReader(responses.remove());
+        return decodeResponse(new ByteReader(responses.remove()), readResult);
+    }
+
+    static Object decodeResponse(ByteReader response, Function<ByteReader, ?> readResult) {
         return response.readBoolean()
                 ? readResult.apply(response)
                 : FakeGateway.getErrorCode(DocumentResponse.readFrom(response));

@@ -109,7 +109,10 @@ class RestorationTest {
 
     /** Returns whether the part was appended, or an error code. */
     private Object sendPart() {
-        return admin.sendRequest(backup, ByteReader::readBoolean);
+        return admin.sendRequest(
+                new AdminRequest.RestoreParts(List.of(backup)),
+                answers -> FakeAdminClient.decodeResponse(
+                        answers.readList(ByteReader::readDelimited).get(0), ByteReader::readBoolean));
     }
 
     private void applyEntries() {

@@ -105,7 +105,7 @@ public final class StoredDocument implements KeyValueReader {
     }
 
     /** Returns the values in key order, keyed without the document's prefix. */
-    Stream<KeyValue> streamValues() {
+    public Stream<KeyValue> streamValues() {
         return values.entrySet().stream()
                 .map(value -> new KeyValue(
                         keys.removePrefix(value.getKey()), value.getValue().get()));

@@ -5,9 +5,12 @@ import dev.lattice.coordination.NodeView;
 import dev.lattice.coordination.ShardView;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
+import dev.lattice.protocol.cluster.ArchiveStatus;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ReplicationStatus;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,9 +44,15 @@ record ClusterStatus(
         List<Integer> unservedShards,
         List<Integer> underReplicatedShards,
         List<Integer> movingShards,
-        List<HotDocument> hotDocuments) {
+        List<HotDocument> hotDocuments,
+        List<Archive> archives) {
     private static final int MAX_HOT_DOCUMENTS = 10;
     private static final int MAX_LISTED_SHARDS = 12;
+
+    private static final long ARCHIVER_TIMEOUT_MILLIS = Duration.ofSeconds(10).toMillis();
+    private static final long ARCHIVE_LISTING_MILLIS = Duration.ofDays(7).toMillis();
+
+    record Archive(String destination, double lagSeconds, String problem) {}
 
     record Coordinator(String address, String state) {}
 
@@ -124,7 +133,37 @@ record ClusterStatus(
                 cluster.findShards(cluster::isUnserved),
                 cluster.findShards(ShardView::isUnderReplicated),
                 cluster.findShards(ShardView::isMoving),
-                findHotDocuments(cluster));
+                findHotDocuments(cluster),
+                List.of());
+    }
+
+    /** Adds the archives that have reported within the last week. Their lag does not affect the cluster's health. */
+    ClusterStatus withArchives(List<ArchiveStatus> reports, long nowMillis) {
+        return new ClusterStatus(
+                healthy,
+                problems,
+                featureLevel,
+                releases,
+                coordinators,
+                sequencers,
+                degradedGateways,
+                vanishedGateways,
+                gatewayClockSkewsMillis,
+                shardCount,
+                unservedShards,
+                underReplicatedShards,
+                movingShards,
+                hotDocuments,
+                reports.stream()
+                        .filter(report -> nowMillis - report.reportedAtMillis() < ARCHIVE_LISTING_MILLIS)
+                        .map(report -> new Archive(
+                                report.destination(),
+                                Math.max(0, nowMillis - report.completeMillis()) / 1000.0,
+                                nowMillis - report.reportedAtMillis() > ARCHIVER_TIMEOUT_MILLIS
+                                        ? "No archiver has reported since "
+                                                + Instant.ofEpochMilli(report.reportedAtMillis())
+                                        : report.problem()))
+                        .toList());
     }
 
     static String formatShards(List<Integer> shards) {

@@ -1,7 +1,7 @@
 package dev.lattice.cli.admin;
 
-import dev.lattice.cli.backup.RequestFailedException;
-import dev.lattice.cli.backup.SequencerConnection;
+import dev.lattice.archive.cluster.RequestFailedException;
+import dev.lattice.archive.cluster.SequencerConnection;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;

@@ -1,10 +1,9 @@
 package dev.lattice.cli.admin;
 
-import dev.lattice.cli.backup.SequencerConnection;
+import dev.lattice.archive.cluster.SequencerConnection;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -53,25 +52,16 @@ final class RevokeCommand implements Callable<Integer> {
         Ensemble ensemble = cluster.loadEnsemble();
         try (var admin = new ClusterAdmin(ensemble)) {
             admin.storeRevocation(revocation);
-            ClusterConfig config = admin.readConfig();
-            if (Feature.LOCAL_METADATA.isEnabledAt(config.featureLevel()) && hasUpgradedSequencer(admin)) {
-                storeOnSequencer(
-                        revocation,
-                        ensemble,
-                        config,
-                        admin.readTable(MetadataTable.NODES).values());
-            }
+            storeOnSequencer(
+                    revocation,
+                    ensemble,
+                    admin.readConfig(),
+                    admin.readTable(MetadataTable.NODES).values());
         }
         System.out.printf(
                 "Revoked the tokens of user=%s for document=%s that were issued before %s.%n",
                 user, documentId, Instant.ofEpochMilli(revocation.issuedBeforeMillis()));
         return 0;
-    }
-
-    /** The last build of 0.3.0 supports feature level 4, but keeps no copy. */
-    private static boolean hasUpgradedSequencer(ClusterAdmin admin) {
-        return admin.readTable(MetadataTable.STATUSES).values().stream()
-                .anyMatch(status -> !status.value().release().version().startsWith("0.3."));
     }
 
     /** Returns once one of {@code nodes} has {@code revocation} on its disk, so that it survives a rollback of the coordinators. */

@@ -1,7 +1,6 @@
 package dev.lattice.cli.admin;
 
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ResumeKeyRecord;
 import java.io.IOException;
@@ -17,10 +16,8 @@ final class RotateResumeKeyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (var admin = new ClusterAdmin(cluster.loadEnsemble())) {
-            int featureLevel = admin.readConfig().featureLevel();
-            if (!Feature.RESUME_KEY.isEnabledAt(featureLevel)) {
-                throw new IllegalStateException("A cluster has no resume key at featureLevel=" + featureLevel);
-            }
+            // This fails if the cluster does not exist.
+            admin.readConfig();
             admin.putRecord(MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, ResumeKeyRecord.generateKey());
         }
         System.out.println("The resume key is replaced.");

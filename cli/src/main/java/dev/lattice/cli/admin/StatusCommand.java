@@ -9,6 +9,7 @@ import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.MetadataStore.Versioned;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -65,13 +66,18 @@ final class StatusCommand implements Callable<Integer> {
                 boolean isRestoreIncomplete = admin.readTable(MetadataTable.RESTORES).values().stream()
                         .anyMatch(restore -> restore.value().incomplete());
                 return ClusterStatus.summarize(
-                        ensemble.members(),
-                        reports,
-                        admin.observeCluster(),
-                        admin.readConfig().featureLevel(),
-                        isRestoreIncomplete
-                                ? "The cluster's restore is incomplete, so documents may be missing; repeat it unless it is running"
-                                : null);
+                                ensemble.members(),
+                                reports,
+                                admin.observeCluster(),
+                                admin.readConfig().featureLevel(),
+                                isRestoreIncomplete
+                                        ? "The cluster's restore is incomplete, so documents may be missing; repeat it unless it is running"
+                                        : null)
+                        .withArchives(
+                                admin.readTable(MetadataTable.ARCHIVES).values().stream()
+                                        .map(Versioned::value)
+                                        .toList(),
+                                System.currentTimeMillis());
             } catch (AdminException exception) {
                 readFailure = exception.getMessage();
             }
@@ -101,6 +107,16 @@ final class StatusCommand implements Callable<Integer> {
         }
         if (status.featureLevel() > 0) {
             System.out.println("Feature level: " + status.featureLevel());
+            if (status.archives().isEmpty()) {
+                System.out.println("Archive: none. Run 'lattice archiver'");
+            }
+            status.archives()
+                    .forEach(archive -> System.out.printf(
+                            Locale.ROOT,
+                            "Archive: %.1f s behind, in %s%s%n",
+                            archive.lagSeconds(),
+                            archive.destination(),
+                            archive.problem().isEmpty() ? "" : ". " + archive.problem()));
         }
         Tables.printTable(
                 List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));

@@ -1,116 +1,126 @@
 package dev.lattice.cli.backup;
 
-import dev.lattice.protocol.cluster.ClusterConfig;
-import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.RestoreRecord;
-import dev.lattice.protocol.cluster.StoredRevocation;
-import dev.lattice.store.DocumentValue;
+import dev.lattice.archive.cluster.ClusterAccess;
+import dev.lattice.archive.format.Catalog;
+import dev.lattice.archive.restore.ClusterRestore;
+import dev.lattice.archive.restore.DocumentRestore;
+import dev.lattice.archive.restore.RestorePlan;
+import dev.lattice.archive.storage.ObjectStore;
+import dev.lattice.protocol.Limits;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
-        description = "Writes a backup into a new cluster that has no documents. Repeat it if it was interrupted.")
+        description =
+                "Writes a backup or an archive into a new cluster that has no documents, or one document into any cluster. Repeat it if it was interrupted.")
 public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private TransferOptions options;
 
-    @Parameters(paramLabel = "DIRECTORY", description = "The output of `lattice admin backup`.")
-    private Path directory;
+    @Parameters(
+            paramLabel = "SOURCE",
+            description = "The directory or S3 URL to which `lattice archiver` or `lattice admin backup` has written.")
+    private String source;
+
+    @Option(
+            names = "--time",
+            paramLabel = "TIME",
+            description =
+                    "The time to restore, such as 2027-01-07T14:30:00Z. Later deletions and revocations still apply. Default: the end of the archive.")
+    private @Nullable String time;
+
+    @Option(
+            names = "--document",
+            paramLabel = "ID",
+            description = "Restores only this document: under a new ID, unless the cluster has lost it.")
+    private @Nullable String documentId;
+
+    @Option(
+            names = "--allow-incomplete",
+            description =
+                    "Restores each shard of a damaged source as far as possible, and exits with 1 if any lacks data.")
+    private boolean allowsIncomplete;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        BackupManifest manifest = BackupManifest.readManifest(directory);
-        try (var cluster = new ClusterAccess(options)) {
-            ClusterConfig config = cluster.readConfig();
-            if (config.featureLevel() < manifest.getRequiredFeatureLevel()) {
-                throw new IllegalArgumentException(
-                        "The backup needs featureLevel=%d, but the cluster has featureLevel=%d. Raise it, or restore into a new cluster."
-                                .formatted(manifest.getRequiredFeatureLevel(), config.featureLevel()));
-            }
-            cluster.processShards("Checking files", manifest.shards().size(), shard -> {
-                new ShardFile(directory, shard).verifyChecksum(manifest.shards().get(shard));
-                return true;
-            });
-            reserveCluster(cluster, config, manifest);
-            cluster.getAdmin().markShardsRestored();
-            restoreRevocations(cluster, manifest.revocations());
-            List<List<String>> skippedIds =
-                    cluster.processShards("Restoring", manifest.shards().size(), shard -> {
-                        try (var writer = new DocumentRestorer(cluster, config.shardCount())) {
-                            return writer.restoreFile(new ShardFile(directory, shard));
-                        }
-                    });
-            // A restored document can be opened once its owner has applied it.
-            readFirstDocumentIds(cluster, config, "Waiting for the owners");
-            cluster.getAdmin()
-                    .putRecord(
-                            MetadataTable.RESTORES, RestoreRecord.KEY, new RestoreRecord(manifest.backupId(), false));
-            requireNoSkippedDocument(skippedIds.stream().flatMap(List::stream).toList());
+        long targetMillis = parseTargetMillis();
+        boolean isSingleDocument = documentId != null;
+        if (documentId != null && !Limits.isValidDocumentId(documentId)) {
+            throw new IllegalArgumentException("--document=" + documentId + " is not a valid document ID");
         }
-        System.out.printf("Restored %d documents as of %s.%n", manifest.countDocuments(), manifest.startedAt());
-        BackupManifest.requireNoOmission(directory);
+        ObjectStore store = ObjectStore.open(source);
+        try (ClusterAccess cluster = options.connect(isSingleDocument)) {
+            long clusterId = cluster.joinCluster().clusterId();
+            // A new cluster's archiver may write to the same destination.
+            String ownName = Catalog.getArchiveName(clusterId);
+            Catalog catalog = Catalog.readSource(store, name -> name.equals(ownName) == isSingleDocument);
+            if (!isSingleDocument && catalog.manifests().stream().anyMatch(base -> base.clusterId() == clusterId)) {
+                throw new IllegalArgumentException(
+                        "The source was taken from this cluster. Restore it into a new one, or give --document.");
+            }
+            try (var plan =
+                    RestorePlan.createPlan(catalog, targetMillis, documentId, allowsIncomplete, cluster.getTasks())) {
+                plan.listProblems().forEach(problem -> System.err.println("Warning: " + problem));
+                if (!plan.listProblems().isEmpty() && targetMillis != RestorePlan.LATEST) {
+                    System.err.println("Warning: repeat any later deletions and revocations that those objects held.");
+                }
+                if (documentId == null) {
+                    restoreCluster(cluster, plan);
+                } else {
+                    restoreDocument(cluster, plan, documentId);
+                }
+                if (plan.countIncompleteShards() > 0) {
+                    throw new IllegalStateException(plan.countIncompleteShards() + " shards lack data.");
+                }
+            }
+        }
         return 0;
     }
 
-    private static void restoreRevocations(ClusterAccess cluster, List<StoredRevocation> revocations) {
-        long lastProgressNanos = System.nanoTime();
-        for (int index = 0; index < revocations.size(); index++) {
-            if (System.nanoTime() - lastProgressNanos >= ClusterAccess.PROGRESS_INTERVAL.toNanos()) {
-                lastProgressNanos = System.nanoTime();
-                System.err.println("Restoring revocations: " + index + " of " + revocations.size());
-            }
-            cluster.getAdmin().storeRevocation(revocations.get(index));
+    private long parseTargetMillis() {
+        try {
+            return time == null
+                    ? RestorePlan.LATEST
+                    : OffsetDateTime.parse(time).toInstant().toEpochMilli();
+        } catch (DateTimeParseException | ArithmeticException exception) {
+            throw new IllegalArgumentException(
+                    "--time=" + time + " must be a time with an offset, such as 2027-01-07T14:30:00Z", exception);
         }
     }
 
-    private static void requireNoSkippedDocument(List<String> documentIds) {
-        if (!documentIds.isEmpty()) {
+    private static void restoreCluster(ClusterAccess cluster, RestorePlan plan)
+            throws IOException, InterruptedException {
+        ClusterRestore.Result result = ClusterRestore.restoreCluster(cluster, plan);
+        result.replay().lostFreezes().forEach(System.out::println);
+        if (!result.takenIds().isEmpty()) {
             throw new IllegalStateException(
-                    "Restored all documents but " + documentIds
+                    "Restored all documents but " + result.takenIds()
                             + ", each of which was created during the restore. To get them, restore into a new cluster before its gateways start.");
         }
-    }
-
-    /** Records that this backup is being restored, unless the cluster holds anything else. */
-    private static void reserveCluster(ClusterAccess cluster, ClusterConfig config, BackupManifest manifest)
-            throws InterruptedException {
-        if (config.clusterId() == manifest.clusterId()) {
-            throw new IllegalArgumentException("The backup was taken from this cluster. Restore it into a new one.");
-        }
-        var record = new RestoreRecord(manifest.backupId(), true);
-        if (!cluster.getAdmin().readTable(MetadataTable.RESTORES).containsKey(RestoreRecord.KEY)) {
-            List<String> documentIds = readFirstDocumentIds(cluster, config, "Checking the cluster");
-            if (!documentIds.isEmpty()) {
-                throw new IllegalArgumentException(
-                        "The cluster has documents, such as " + documentIds.get(0) + ". Restore into a new one.");
-            }
-        }
-        RestoreRecord stored = cluster.getAdmin().putRecordIfAbsent(MetadataTable.RESTORES, RestoreRecord.KEY, record);
-        if (!stored.backupId().equals(record.backupId())) {
-            throw new IllegalArgumentException("The cluster holds another backup, with backupId=" + stored.backupId()
-                    + ". Restore into a new one.");
+        System.out.printf("Restored %d documents as of %s.%n", result.replay().documentCount(), plan.getCompleteTime());
+        if (!result.replay().omissions().isEmpty()) {
+            throw new IllegalStateException("The source has every document but these:\n"
+                    + String.join("\n", result.replay().omissions()));
         }
     }
 
-    /** Waits until the owners have applied what is committed, and returns one document of each shard that has any. */
-    private static List<String> readFirstDocumentIds(ClusterAccess cluster, ClusterConfig config, String activity)
-            throws InterruptedException {
-        List<Long> commitIndexes = cluster.readCommitIndexes(config.shardCount());
-        List<Optional<String>> documentIds =
-                cluster.processShards(activity, config.shardCount(), cluster.retryTask(shard -> {
-                    try (SequencerConnection owner = cluster.connectToOwner(shard)) {
-                        return Optional.ofNullable(
-                                        new ReplicaReader(owner, shard, commitIndexes.get(shard)).readNextValue())
-                                .map(DocumentValue::documentId);
-                    }
-                }));
-        return documentIds.stream().flatMap(Optional::stream).toList();
+    private static void restoreDocument(ClusterAccess cluster, RestorePlan plan, String documentId)
+            throws IOException, InterruptedException {
+        DocumentRestore.Result result = DocumentRestore.restoreDocument(cluster, plan, documentId);
+        result.lostFreezes().forEach(System.out::println);
+        System.out.printf(
+                "%s document %s at seq=%d as %s%n",
+                result.isNew() ? "Restored" : "An earlier command has restored",
+                documentId,
+                result.seq(),
+                result.documentId());
     }
 }

@@ -36,6 +36,9 @@ public final class LocalCluster {
     /** The subdirectory with the credentials of the nodes, if the cluster uses TLS. */
     public static final String CREDENTIALS_DIRECTORY = "credentials";
 
+    /** The subdirectory to which the archiver writes. */
+    public static final String ARCHIVE_DIRECTORY = "archive";
+
     /** The subdirectory with the certificate that gateways present to clients, and its authority. */
     static final String CLIENT_TLS_DIRECTORY = "tls";
 
@@ -96,7 +99,7 @@ public final class LocalCluster {
 
     /** Stops the nodes gracefully. Coordinators go last, so that they can record the sequencers' clean shutdown. */
     public void stop() {
-        for (String role : List.of("gateway", "sequencer", "coordinator")) {
+        for (String role : List.of("gateway", LocalClusterSpec.ARCHIVER_ROLE, "sequencer", "coordinator")) {
             NodeProcesses.stopProcesses(
                     getNodes().stream().filter(node -> node.role().equals(role)).toList());
         }

@@ -40,16 +40,24 @@ public record LocalClusterSpec(
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final String HOST = "127.0.0.1";
 
+    static final String ARCHIVER_ROLE = "archiver";
     static final String ZONE_PREFIX = "zone-";
     static final int PORTS_PER_COORDINATOR = 4;
 
     private static final int MAX_NODES_PER_ROLE = 40;
     private static final int SEQUENCER_PORT_OFFSET = 40;
     private static final int COORDINATOR_PORT_OFFSET = 80;
+    /** The archiver listens only on its monitoring port, which no coordinator uses. */
+    private static final int ARCHIVER_PORT_OFFSET = 97;
+
     private static final int MONITORING_PORT_OFFSET = 100;
 
     /** One node. {@code role} is also the command that runs it. */
     record NodeSpec(String id, String role, int port, String cell, String zone) {
+        boolean isArchiver() {
+            return role.equals(ARCHIVER_ROLE);
+        }
+
         int getMonitoringPort() {
             return port + MONITORING_PORT_OFFSET;
         }
@@ -152,14 +160,16 @@ public record LocalClusterSpec(
         return Stream.of(
                         createNodes("coordinator", coordinatorCount, COORDINATOR_PORT_OFFSET, PORTS_PER_COORDINATOR),
                         createNodes("sequencer", sequencerCount, SEQUENCER_PORT_OFFSET, 1),
-                        createNodes("gateway", gatewayCount, 0, 1))
+                        createNodes("gateway", gatewayCount, 0, 1),
+                        // Another release may have no archiver.
+                        createNodes(ARCHIVER_ROLE, serverRelease == null ? 1 : 0, ARCHIVER_PORT_OFFSET, 1))
                 .flatMap(Function.identity())
                 .toList();
     }
 
     /** Returns the files in conf/ that every node adds to its role's, on a machine with {@code coreCount} cores. */
     List<String> listJvmProfiles(int coreCount) {
-        return coreCount < listNodes().size() ? List.of("shared-cores") : List.of();
+        return coreCount < gatewayCount + sequencerCount + coordinatorCount ? List.of("shared-cores") : List.of();
     }
 
     public List<String> listAddresses(String role) {

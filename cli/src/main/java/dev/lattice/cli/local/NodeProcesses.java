@@ -65,7 +65,9 @@ final class NodeProcesses {
         NodeSpec spec = manifest.spec().getNode(node.id());
         NetworkSpec network = manifest.spec().resolveNetwork();
         String bindHost = manifest.spec().getBindHost(spec);
-        requireFreePort(bindHost, spec.port(), node.id());
+        if (!spec.isArchiver()) {
+            requireFreePort(bindHost, spec.port(), node.id());
+        }
         requireFreePort(bindHost, spec.getMonitoringPort(), node.id());
         var arguments = new ArrayList<>(
                 List.of(node.role(), "--bind=" + bindHost, "--monitoring-port=" + spec.getMonitoringPort()));
@@ -76,6 +78,10 @@ final class NodeProcesses {
                                 "--data-dir=" + node.dataDir(),
                                 "--coordinators=" + manifest.coordinators(),
                                 "--address=" + manifest.spec().getAddress(spec));
+                    case LocalClusterSpec.ARCHIVER_ROLE ->
+                        List.of(
+                                "--coordinators=" + manifest.coordinators(),
+                                "--destination=" + secretFile.resolveSibling(LocalCluster.ARCHIVE_DIRECTORY));
                     case "sequencer" ->
                         List.of(
                                 "--id=" + node.id(),
@@ -94,7 +100,7 @@ final class NodeProcesses {
                                 "--jwt-secret-file=" + secretFile,
                                 "--public-metrics");
                 });
-        if (!spec.cell().isEmpty() && !node.role().equals("coordinator")) {
+        if (!spec.cell().isEmpty() && !node.role().equals("coordinator") && !spec.isArchiver()) {
             arguments.add("--cell=" + spec.cell());
             if (node.role().equals("gateway")) {
                 arguments.add("--advertise-url=" + manifest.spec().getAdvertisedUrl(spec));

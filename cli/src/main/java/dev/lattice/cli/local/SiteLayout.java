@@ -44,6 +44,9 @@ final class SiteLayout {
     static List<Route> listRoutes(LocalClusterSpec spec) {
         var routes = new ArrayList<Route>();
         for (NodeSpec node : spec.listNodes()) {
+            if (node.isArchiver()) {
+                continue;
+            }
             var target = new InetSocketAddress(getSiteHost(node.zone()), node.port());
             boolean isGateway = node.role().equals("gateway");
             routes.add(new Route(

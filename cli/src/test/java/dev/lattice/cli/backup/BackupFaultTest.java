@@ -2,6 +2,8 @@ package dev.lattice.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.archive.format.BaseManifest;
+import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.cli.CommandResult;
 import dev.lattice.cli.TestCluster;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
@@ -228,7 +230,7 @@ class BackupFaultTest {
                     MetadataTable.RESTORES,
                     RestoreRecord.KEY,
                     new RestoreRecord(
-                            BackupManifest.readManifest(Path.of(backup)).backupId(), true));
+                            BaseManifest.readManifest(ObjectStore.open(backup)).backupId(), true));
             target.runAdmin("verify").assertFailure("restore is incomplete");
             target.runAdmin("backup", backup + "-2").assertFailure("restore is incomplete");
             target.runAdmin("document", "first").assertSuccess("Document: does not exist");

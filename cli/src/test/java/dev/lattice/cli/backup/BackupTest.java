@@ -2,6 +2,8 @@ package dev.lattice.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.archive.format.BaseManifest;
+import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.cli.CommandResult;
 import dev.lattice.cli.JavaLauncher;
 import dev.lattice.cli.LatticeCommand;
@@ -289,7 +291,8 @@ class BackupTest {
                     .asText();
             Future<CommandResult> result = executor.submit(() -> cluster.runAdmin("backup", backup, "--max-rate", "2"));
             while (!result.isDone()
-                    && !Files.exists(Path.of(backup, "shard-%04d.gz".formatted(ClusterConfig.getShard("large", 8))))) {
+                    && !Files.exists(
+                            Path.of(backup, "shard-%04d-0.zst".formatted(ClusterConfig.getShard("large", 8))))) {
                 Thread.sleep(10);
             }
             cluster.getCluster().killNode(owner);
@@ -316,12 +319,19 @@ class BackupTest {
     }
 
     private static void assertDamagedBackupIsRefused(TestCluster target, String backup) throws IOException {
-        Path file = Path.of(backup, "shard-0007.gz");
+        Path file = Path.of(
+                backup,
+                BaseManifest.readManifest(ObjectStore.open(backup))
+                        .shards()
+                        .get(ClusterConfig.getShard("large", 8))
+                        .files()
+                        .get(1)
+                        .key());
         byte[] original = Files.readAllBytes(file);
         byte[] damaged = original.clone();
         damaged[damaged.length / 2] ^= 1;
         Files.write(file, damaged);
-        target.runAdmin("restore", backup).assertFailure("shard-0007.gz is missing or damaged");
+        target.runAdmin("restore", backup).assertFailure(file + " is missing or damaged");
         Files.write(file, original);
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** An operator's blocking access to the cluster's records. Failures are {@link AdminException}s. */
 public final class ClusterAdmin implements AutoCloseable {
@@ -84,6 +85,11 @@ public final class ClusterAdmin implements AutoCloseable {
             }
             deadline.pauseOrFail("coordinators " + ensemble.members() + " have no quorum, or cannot be reached");
         }
+    }
+
+    /** See {@link ZooKeeperMetadataStore#watchTable}. {@code listener} runs on this object's thread. */
+    public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
+        store.watchTable(table, listener);
     }
 
     /** Returns the cluster's configuration, and fails if the cluster does not exist. */

@@ -12,6 +12,7 @@ public record MetadataTable<T>(String name, Class<T> recordType) {
     public static final MetadataTable<RevocationBucket> REVOCATIONS =
             new MetadataTable<>("revocations", RevocationBucket.class);
     public static final MetadataTable<RestoreRecord> RESTORES = new MetadataTable<>("restores", RestoreRecord.class);
+    public static final MetadataTable<ArchiveStatus> ARCHIVES = new MetadataTable<>("archives", ArchiveStatus.class);
     public static final MetadataTable<ResumeKeyRecord> RESUME_KEYS =
             new MetadataTable<>("resume-keys", ResumeKeyRecord.class);
 }

@@ -5,6 +5,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
+import java.util.List;
 
 /**
  * What an operator's command sends to a sequencer, one at a time per link. Each is answered by a frame that holds {@code
@@ -25,7 +26,10 @@ public sealed interface AdminRequest extends TypedMessage {
             case LocateDamage.TYPE -> new LocateDamage();
             case ReadValues.TYPE -> new ReadValues();
             case ReadLog.TYPE -> new ReadLog(fields.readVarint());
-            case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
+            case RestoreParts.TYPE ->
+                new RestoreParts(fields.readList(part -> new RestorePart(part.readInt64(), part.readBytes())));
+            case HasDocument.TYPE -> new HasDocument(fields.readString());
+            case FollowLog.TYPE -> new FollowLog(fields.readList(LogCursor::readFrom), fields.readVarint32());
             case InspectDocument.TYPE -> new InspectDocument(fields.readString(), fields.readVarint());
             case CountGateways.TYPE -> new CountGateways();
             case ReadSeq.TYPE -> new ReadSeq(fields.readString());
@@ -100,12 +104,15 @@ public sealed interface AdminRequest extends TypedMessage {
         }
     }
 
+    /** An encoded {@code LogRecord.Restoration} of the document with {@code nonce}. */
+    record RestorePart(long nonce, byte[] part) {}
+
     /**
-     * Commits an encoded {@code LogRecord.Restoration} at the owner, unless the document with {@code nonce} is already
-     * restored. Result: whether it was appended.
+     * Commits one part each of different documents at their owner, except for those that are already restored. Result: a
+     * list with a delimited answer for each part, whose result is whether it was appended.
      */
-    record RestorePart(long nonce, byte[] part) implements AdminRequest {
-        static final int TYPE = 5;
+    record RestoreParts(List<RestorePart> parts) implements AdminRequest {
+        static final int TYPE = 10;
 
         @Override
         public int getType() {
@@ -114,7 +121,56 @@ public sealed interface AdminRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeInt64(nonce).writeBytes(part);
+            writer.writeList(
+                    parts, (target, part) -> target.writeInt64(part.nonce()).writeBytes(part.part()));
+        }
+    }
+
+    /** Asks the owner about an ID, and fails if its document is deleted. Result: false also for a half-written restore. */
+    record HasDocument(String documentId) implements AdminRequest {
+        static final int TYPE = 12;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(documentId);
+        }
+    }
+
+    /** The last entry of a shard that a follower has. */
+    record LogCursor(int shard, long recoveryEpoch, long index) {
+        /** The index of a follower that has none. */
+        public static final long NO_INDEX = -1;
+
+        private static LogCursor readFrom(ByteReader reader) {
+            return new LogCursor(reader.readVarint32(), reader.readVarint(), reader.readVarint() - 1);
+        }
+
+        private static void write(ByteWriter writer, LogCursor cursor) {
+            writer.writeVarint(cursor.shard).writeVarint(cursor.recoveryEpoch).writeVarint(cursor.index + 1);
+        }
+    }
+
+    /**
+     * Reads the committed entries after each cursor, in order, until they reach {@code maxBytes}. Result: a list with a
+     * {@link LogPage} for each of these shards that the node serves. If the entries are not retained or the recovery epoch
+     * differs, the page is empty and starts at the commit index.
+     */
+    record FollowLog(List<LogCursor> cursors, int maxBytes) implements AdminRequest {
+        static final int TYPE = 11;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(cursors, LogCursor::write).writeVarint(maxBytes);
         }
     }
 

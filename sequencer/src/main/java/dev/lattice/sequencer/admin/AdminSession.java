@@ -22,14 +22,17 @@ import dev.lattice.sequencer.shard.ServedShards;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One link of a backup, restore, verification or starting node. It holds at most one request and one snapshot. */
+/** One link of an archiver, backup, restore, verification or starting node. It holds at most one request and one snapshot. */
 public final class AdminSession implements LinkListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminSession.class);
 
@@ -121,13 +124,19 @@ public final class AdminSession implements LinkListener {
         } else if (request instanceof AdminRequest.ReadLog read) {
             ShardSnapshot source = requireSnapshot();
             runInBackground(() -> readLog(source, read.afterIndex()));
-        } else if (request instanceof AdminRequest.RestorePart restore) {
-            if (!(LogRecord.decode(restore.part()) instanceof LogRecord.Restoration part)) {
-                throw new MalformedDataException("RestorePart must hold a Restoration record");
-            }
+        } else if (request instanceof AdminRequest.RestoreParts restore) {
+            restoreParts(restore.parts());
+        } else if (request instanceof AdminRequest.HasDocument query) {
             busy = true;
             shards.openForRestore(
-                    part.documentId(), document -> restorePart(document, restore.nonce(), part), this::sendFailure);
+                    query.documentId(),
+                    document -> sendResponse(
+                            document.isDeletionCommitted()
+                                    ? encodeFailure(Failures.createDeleted(query.documentId()))
+                                    : encodeResult(writer -> writer.writeBoolean(document.getAssignedSeq() > 0))),
+                    this::sendFailure);
+        } else if (request instanceof AdminRequest.FollowLog follow) {
+            followLog(follow);
         }
     }
 
@@ -176,34 +185,75 @@ public final class AdminSession implements LinkListener {
                         ErrorCode.UNAVAILABLE, "The log after index=" + afterIndex + " is not retained", 0));
     }
 
-    private void restorePart(DocumentLog document, long nonce, LogRecord.Restoration part) {
+    private void followLog(AdminRequest.FollowLog request) {
+        busy = true;
+        var read = new CommittedLogRead(log, shards, request);
+        environment
+                .readExecutor()
+                .submit(
+                        () -> read.readPages(environment.store()),
+                        pages -> sendResponse(writer -> writer.writeBoolean(true)
+                                .writeList(read.removeReplacedReplicas(pages), (target, page) -> page.writeTo(target))),
+                        this::sendReadFailure);
+    }
+
+    private void restoreParts(List<AdminRequest.RestorePart> parts) {
+        List<LogRecord> records =
+                parts.stream().map(part -> LogRecord.decode(part.part())).toList();
+        if (records.isEmpty() || !records.stream().allMatch(LogRecord.Restoration.class::isInstance)) {
+            throw new MalformedDataException("RestoreParts must hold one or more Restoration records");
+        }
+        busy = true;
+        var answers = new TreeMap<Integer, byte[]>();
+        for (int index = 0; index < parts.size(); index++) {
+            int partIndex = index;
+            Consumer<byte[]> answer = response -> {
+                answers.put(partIndex, response);
+                if (answers.size() == parts.size()) {
+                    sendResponse(encodeResult(writer -> writer.writeList(answers.values(), ByteWriter::writeBytes)));
+                }
+            };
+            var record = (LogRecord.Restoration) records.get(index);
+            shards.openForRestore(
+                    record.documentId(),
+                    document -> restorePart(document, parts.get(partIndex).nonce(), record, answer),
+                    failure -> answer.accept(encodeFailure(failure)));
+        }
+    }
+
+    private static void restorePart(
+            DocumentLog document, long nonce, LogRecord.Restoration part, Consumer<byte[]> answer) {
         DocumentHead head = document.getCommittedHead();
+        Consumer<Failure> onFailure = failure -> answer.accept(encodeFailure(failure));
         // A tombstone keeps its nonce, so a repeated restore does not undo the deletion of a restored document.
         if (!head.equals(DocumentHead.ABSENT) && (head.nonce() == nonce || head.isNonceUnknown())) {
-            sendResponse(encodeResult(writer -> writer.writeBoolean(false)));
+            answer.accept(encodeResult(writer -> writer.writeBoolean(false)));
         } else if (!head.equals(DocumentHead.ABSENT) || document.getAssignedSeq() > 0) {
-            sendFailure(Failures.createPermanent(
+            onFailure.accept(Failures.createPermanent(
                     ErrorCode.DOCUMENT_EXISTS, "Document " + part.documentId() + " was created during the restore"));
         } else if (!document.canAppendRestoration()) {
-            sendFailure(Failures.createBacklogFull());
+            onFailure.accept(Failures.createBacklogFull());
         } else {
             document.appendRecord(part);
-            document.awaitCommit(
-                    () -> sendResponse(encodeResult(writer -> writer.writeBoolean(true))), this::sendFailure);
+            document.awaitCommit(() -> answer.accept(encodeResult(writer -> writer.writeBoolean(true))), onFailure);
         }
     }
 
     private void runInBackground(Supplier<byte[]> createResponse) {
         busy = true;
         environment.readExecutor().submit(createResponse, this::sendResponse, exception -> {
-            LOGGER.error("Cannot read the store for an admin command", exception);
             if (exception instanceof StorageException failure
                     && failure.isCorruption()
                     && log.getResetCount(snapshotShard) == snapshotResetCount) {
                 log.reportCorruption(snapshotShard);
             }
-            sendFailure(new Failure(ErrorCode.INTERNAL_ERROR, "Cannot read the store: " + exception.getMessage(), 0));
+            sendReadFailure(exception);
         });
+    }
+
+    private void sendReadFailure(RuntimeException exception) {
+        LOGGER.error("Cannot read the store for an admin command", exception);
+        sendFailure(new Failure(ErrorCode.INTERNAL_ERROR, "Cannot read the store: " + exception.getMessage(), 0));
     }
 
     private static byte[] encodeResult(Encodable result) {
@@ -221,8 +271,12 @@ public final class AdminSession implements LinkListener {
     }
 
     private void sendResponse(byte[] response) {
+        sendResponse(writer -> writer.writeRaw(response));
+    }
+
+    private void sendResponse(Encodable response) {
         busy = false;
-        link.send(writer -> writer.writeRaw(response));
+        link.send(response);
         if (closed) {
             closeSnapshot();
         }

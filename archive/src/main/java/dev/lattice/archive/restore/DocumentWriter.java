@@ -1,0 +1,143 @@
+package dev.lattice.archive.restore;
+
+import dev.lattice.archive.cluster.ClusterAccess;
+import dev.lattice.archive.cluster.RequestFailedException;
+import dev.lattice.archive.cluster.RetryableException;
+import dev.lattice.archive.cluster.SequencerConnection;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.store.LogRecord;
+import dev.lattice.store.StoredDocument;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Commits documents through their owners' logs, many to a request, for one thread. */
+final class DocumentWriter implements AutoCloseable {
+    private static final int TARGET_PART_BYTES = 512 << 10;
+    private static final int TARGET_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCH_PART_COUNT = 512;
+
+    private final ClusterAccess cluster;
+    private final Map<String, SequencerConnection> connections = new HashMap<>();
+    private final Map<Integer, Batch> batchesByShard = new HashMap<>();
+
+    /** The IDs whose owners had the whole document, from an earlier run. */
+    private final Set<String> presentIds = new HashSet<>();
+
+    /** The IDs that other documents have. */
+    private final Set<String> takenIds = new TreeSet<>();
+
+    private static final class Batch {
+        final Map<String, AdminRequest.RestorePart> partsById = new LinkedHashMap<>();
+        long byteCount;
+    }
+
+    DocumentWriter(ClusterAccess cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Writes {@code document} under {@code documentId}. Its last part may wait for {@link #flushBatches}. */
+    void writeDocument(String documentId, StoredDocument document) throws IOException, InterruptedException {
+        int shard = ClusterConfig.getShard(documentId, cluster.getConfig().shardCount());
+        long nonce = document.readHead().nonce();
+        List<KeyValue> values = new ArrayList<>();
+        long partBytes = 0;
+        for (Iterator<KeyValue> iterator = document.streamValues().iterator(); iterator.hasNext(); ) {
+            KeyValue value = iterator.next();
+            values.add(value);
+            partBytes += value.key().length + (long) value.value().length;
+            boolean isLast = !iterator.hasNext();
+            if (isLast || partBytes >= TARGET_PART_BYTES) {
+                Batch batch = batchesByShard.computeIfAbsent(shard, unused -> new Batch());
+                byte[] part = new LogRecord.Restoration(documentId, isLast, values).encode();
+                batch.partsById.put(documentId, new AdminRequest.RestorePart(nonce, part));
+                batch.byteCount += part.length;
+                values.clear();
+                partBytes = 0;
+                // Each part of a document must commit before its next one is appended.
+                if (!isLast
+                        || batch.byteCount >= TARGET_BATCH_BYTES
+                        || batch.partsById.size() == MAX_BATCH_PART_COUNT) {
+                    commitBatch(shard);
+                }
+                if (presentIds.contains(documentId) || takenIds.contains(documentId)) {
+                    return;
+                }
+            }
+        }
+    }
+
+    void flushBatches() throws IOException, InterruptedException {
+        for (int shard : List.copyOf(batchesByShard.keySet())) {
+            commitBatch(shard);
+        }
+    }
+
+    Set<String> getPresentIds() {
+        return presentIds;
+    }
+
+    Set<String> getTakenIds() {
+        return takenIds;
+    }
+
+    @Override
+    public void close() {
+        connections.values().forEach(SequencerConnection::close);
+        connections.clear();
+    }
+
+    private void commitBatch(int shard) throws IOException, InterruptedException {
+        Batch batch = Objects.requireNonNull(batchesByShard.remove(shard));
+        cluster.retryTask(unused -> sendParts(shard, batch.partsById)).processShard(shard);
+    }
+
+    /** Removes the parts that need no further attempt, and throws a {@link RetryableException} if any remain. */
+    private boolean sendParts(int shard, Map<String, AdminRequest.RestorePart> partsById) throws InterruptedException {
+        SequencerConnection owner = connections.computeIfAbsent(cluster.getOwner(shard), cluster::connectToNode);
+        List<String> documentIds = List.copyOf(partsById.keySet());
+        List<ByteReader> answers;
+        try {
+            answers = owner.sendRequest(new AdminRequest.RestoreParts(List.copyOf(partsById.values())))
+                    .readList(ByteReader::readDelimited);
+        } catch (RetryableException failure) {
+            close();
+            throw failure;
+        }
+        String retryReason = null;
+        for (int index = 0; index < answers.size(); index++) {
+            String documentId = documentIds.get(index);
+            try {
+                if (!owner.openResult(answers.get(index), Duration.ZERO).readBoolean()) {
+                    presentIds.add(documentId);
+                }
+            } catch (RetryableException failure) {
+                retryReason = failure.getMessage();
+                continue;
+            } catch (RequestFailedException failure) {
+                if (failure.getCode() != ErrorCode.DOCUMENT_EXISTS) {
+                    throw failure;
+                }
+                takenIds.add(documentId);
+            }
+            partsById.remove(documentId);
+        }
+        if (retryReason != null) {
+            throw new RetryableException(retryReason, Duration.ZERO, partsById.size() < documentIds.size());
+        }
+        return true;
+    }
+}
