@@ -1,9 +1,10 @@
 # Needs Kubernetes 1.35 or newer, which labels each pod with its node's zone.
 # Before applying:
 #   lattice credentials credentials && kubectl create secret generic lattice-credentials --from-file=credentials
+#   kubectl create secret generic lattice-archive --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
 # After applying, once:
 #   kubectl exec lattice-sequencer-0 -- /opt/lattice/lattice admin init
-# Applying a change restarts nothing. deploy/kubernetes-restart.sh then restarts the pods in the runbook's order.
+# Applying a change restarts only the archivers. deploy/kubernetes-restart.sh then restarts the pods in the runbook's order.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -326,3 +327,42 @@ spec:
             - {name: configuration, mountPath: /usr/local/etc/haproxy, readOnly: true}
       volumes:
         - {name: configuration, configMap: {name: lattice-haproxy}}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: lattice-archiver
+spec:
+  # One writes, and the other is on standby.
+  replicas: 2
+  selector:
+    matchLabels: {app: lattice-archiver}
+  template:
+    metadata:
+      labels: {app: lattice-archiver}
+    spec:
+      # Service variables would start with LATTICE_, which the program reads as options.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: lattice-archiver}
+      containers:
+        - name: archiver
+          image: lattice:0.5.0
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          args: [archiver, "--destination=s3://lattice-archive/production?region=eu-central-1"]
+          envFrom: [{configMapRef: {name: lattice}}, {secretRef: {name: lattice-archive}}]
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2, timeoutSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30, timeoutSeconds: 5}
+          resources:
+            requests: {cpu: 500m, memory: 1536Mi}
+            limits: {memory: 1536Mi}
+          volumeMounts:
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        - {name: credentials, secret: {secretName: lattice-credentials}}

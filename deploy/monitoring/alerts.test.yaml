@@ -376,3 +376,25 @@ tests:
       - {series: 'lattice_certificate_remaining_seconds{job="lattice",instance="n1",certificate="cluster"}', values: 5300000x20}
     alert_rule_test:
       - {alertname: LatticeCredentialsExpiring, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_archive_lag_seconds{job="lattice",instance="n1"}', values: 11x20}
+    alert_rule_test:
+      - alertname: LatticeArchiveBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: lattice, instance: n1}
+            exp_annotations:
+              summary: The archive is over 10 s behind. Run `lattice admin status` for the cause.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_archive_lag_seconds{job="lattice",instance="n1"}', values: 3x20}
+    alert_rule_test:
+      - {alertname: LatticeArchiveBehind, eval_time: 15m, exp_alerts: []}
+      - {alertname: LatticeNoArchiver, eval_time: 15m, exp_alerts: []}
+      - alertname: LatticeNoArchiver
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No archiver runs, so new edits have no copy outside the cluster. Start one.

@@ -26,6 +26,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The coordinators have no quorum, so no shard can fail over.
+      - alert: LatticeArchiveBehind
+        expr: lattice_archive_lag_seconds > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The archive is over 10 s behind. Run `lattice admin status` for the cause.
+      - alert: LatticeNoArchiver
+        expr: absent(lattice_archive_lag_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No archiver runs, so new edits have no copy outside the cluster. Start one.
       - alert: LatticeDiskUnhealthy
         expr: lattice_log_disk_healthy == 0
         for: 1m
