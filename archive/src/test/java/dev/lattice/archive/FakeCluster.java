@@ -60,7 +60,7 @@ final class FakeCluster implements ClusterSource, InstantSource {
         return Instant.ofEpochMilli(nowMillis);
     }
 
-    void advanceClock(Duration duration) {
+    synchronized void advanceClock(Duration duration) {
         nowMillis += duration.toMillis();
     }
 

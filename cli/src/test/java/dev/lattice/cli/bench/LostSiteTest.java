@@ -60,6 +60,6 @@ class LostSiteTest {
                 .anyMatch(traffic -> traffic.get("packetsPerKeystroke").asDouble() > 0);
         assertThat(report.at("/server/usage/cpuSecondsByRole").fieldNames())
                 .toIterable()
-                .containsExactly("coordinator", "gateway", "sequencer");
+                .containsExactly("archiver", "coordinator", "gateway", "sequencer");
     }
 }
