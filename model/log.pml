@@ -1,5 +1,5 @@
 /*
- * The fenced log of one shard: records, promises, takeovers, commits, one move and one rollback.
+ * The fenced log of one shard: records, promises, takeovers, commits, delegations, one move and one rollback.
  * The invariant is in commitEntry. docs/safety.md has the argument and what the model omits; check.sh runs it.
  *
  * Each step is one event at one node. There are no clocks or leases, so a node may act on what it has learned at any later
@@ -31,6 +31,9 @@
 #endif
 #ifndef MAX_EDIT_COUNT
 #define MAX_EDIT_COUNT 1
+#endif
+#ifndef MAX_DELEGATION_COUNT
+#define MAX_DELEGATION_COUNT 0
 #endif
 #define MAX_ENTRY_COUNT (MAX_RECORD_COUNT + MAX_EDIT_COUNT + 1)
 
@@ -72,6 +75,18 @@ typedef Record {
   bool startsMove  /* Its owner has stored it while it served the record before. */
 }
 
+typedef Delegation {
+  byte epoch;
+  byte inSync
+}
+
+/* One witness stands for all of a delegation: a commit needs each of them, and a fence any one. */
+typedef Witness {
+  byte fencedEpoch;       /* It refuses the delegations of lower epochs, */
+  byte fencedDelegations; /* and these. */
+  byte position
+}
+
 mtype = { FOLLOWER, TAKEOVER, OWNER };
 
 typedef Node {
@@ -83,6 +98,7 @@ typedef Node {
   bool isServing;
   bool followsServedRecord;
   byte witnessed;         /* What a takeover has read from the coordinators, or NONE. */
+  byte delegations;       /* Those that a takeover has read and not fenced, or the one that an owner uses. */
   byte answers[NODE_COUNT] /* Each member's log as of its fence reply or its last acknowledgement, or NONE. */
 }
 
@@ -97,6 +113,11 @@ byte editCount;
 byte currentRecord;
 byte witnessedCommit;
 bool haveLostWrites;
+byte storedDelegations;
+
+Delegation delegations[MAX_DELEGATION_COUNT + 1];
+byte delegationCount;
+Witness witness;
 
 Node snapshot;
 byte snapshotNode = NONE;
@@ -109,7 +130,7 @@ byte lastCommit;
 
 /* The parameters of a step, which are 0 between steps. */
 byte node, peer, choice;
-hidden byte first, second, nodeSet, candidates, forkCount, highest, isAllowed;
+hidden byte first, second, nodeSet, candidates, forkCount, highest, isAllowed, hasFork;
 
 #define CONTAINS(log, entry) HAS(entries[log].prefix, entry)
 /* ReplicaSummary.contradictsPrefix, which sees only the log's last epoch. */
@@ -217,6 +238,7 @@ inline resignRole(id) {
   nodes[id].record = 0;
   nodes[id].isServing = false;
   nodes[id].followsServedRecord = false;
+  nodes[id].delegations = 0;
   clearAnswers(id)
 }
 
@@ -337,8 +359,24 @@ inline readWitnesses() {
     :: IS_EXPOSED -> restartNode()
     :: else ->
        SELF.witnessed = witnessedCommit;
+#ifndef NO_DELEGATION_READ
+       SELF.delegations = storedDelegations;
+#endif
        printf("node %d reads the witnessed commit %d\n", node, SELF.witnessed)
     fi
+  }
+}
+
+/* DelegationFence */
+inline fenceWitness() {
+  d_step {
+    SELF.role == TAKEOVER && SELF.delegations != 0;
+#ifndef NO_WITNESS_FENCE
+    witness.fencedEpoch = (witness.fencedEpoch < OWN_RECORD.epoch -> OWN_RECORD.epoch : witness.fencedEpoch);
+#endif
+    SELF.witnessed = (IS_AFTER(witness.position, SELF.witnessed) -> witness.position : SELF.witnessed);
+    SELF.delegations = 0;
+    printf("node %d fences the witness, whose position is %d\n", node, witness.position)
   }
 }
 
@@ -372,11 +410,15 @@ inline selectLog() {
   }
   isAllowed = IS_QUORUM(nodeSet, SELF.record) && (SELF.witnessed != NONE || nodeSet == MEMBERS(SELF.record));
   peer = candidates;
+  hasFork = false;
   for (first : 0 .. NODE_COUNT - 1) {
     if
     :: HAS(nodeSet, first) ->
        countForks(first, nodeSet);
        isAllowed = isAllowed && (forkCount == 0 || SELF.witnessed != NONE);
+#ifndef NO_IN_SYNC_FORK_CHECK
+       hasFork = hasFork || forkCount > 0;
+#endif
        countForks(first, peer);
        candidates = candidates & ~(forkCount < SIZE(MEMBERS(SELF.record)) - 1 -> 0 : BIT(first))
     :: else
@@ -391,6 +433,11 @@ inline selectLog() {
        highest = (IS_AFTER(SELF.answers[first], highest) -> SELF.answers[first] : highest)
     :: else
     fi
+  }
+  /* A delegation needs no witness if a later epoch has begun, or if its in-sync set has answered and no two logs are forks. */
+  for (first : 0 .. delegationCount - 1) {
+    isAllowed = isAllowed && (!HAS(SELF.delegations, first) || delegations[first].epoch < entries[highest].epoch ||
+                              (!hasFork && (delegations[first].inSync & ~nodeSet) == 0))
   }
   isAllowed = isAllowed && candidates != 0 && !IS_AFTER(choice, highest)
 }
@@ -412,6 +459,7 @@ inline adoptLog() {
        SELF.log = highest;
        SELF.role = OWNER;
        SELF.followsServedRecord = false;
+       SELF.delegations = 0;
        clearAnswers(node);
        appendEntry(false)
     :: else
@@ -470,7 +518,76 @@ inline replicateEntries() {
   }
 }
 
-/* Ownership.advanceCommitIndex and PartialCommits, for entry `choice`. */
+/* Witness.publishCommit, which clears `isAllowed` if the owner learns that it must stop. */
+inline publishCommit(entry) {
+  if
+  :: IS_EXPOSED -> isAllowed = false; restartNode()
+  :: else ->
+     exposedNode = (snapshotNode == node -> node : exposedNode);
+     witnessedCommit = (IS_AFTER(entry, witnessedCommit) -> entry : witnessedCommit);
+#ifndef NO_WATCH_BARRIER
+     /* The write completes only after the watch has reported the current record. */
+     if
+     :: records[currentRecord].epoch > OWN_RECORD.epoch -> isAllowed = false; resignRole(node)
+     :: else
+     fi
+#endif
+  fi
+}
+
+/* An owner has at most one delegation, and an instance at most two. */
+#define OWN_DELEGATION delegations[SELF.delegations >> 1]
+#define WITNESS_ACCEPTS (witness.fencedEpoch <= OWN_RECORD.epoch && (witness.fencedDelegations & SELF.delegations) == 0)
+
+/* Delegator.openDelegation, for an in-sync set without node `peer`. */
+inline openDelegation() {
+  d_step {
+    SELF.role == OWNER && SELF.delegations == 0 && delegationCount < MAX_DELEGATION_COUNT && !IS_EXPOSED &&
+    HAS(MEMBERS(SELF.record), peer);
+    delegations[delegationCount].epoch = OWN_RECORD.epoch;
+    delegations[delegationCount].inSync = MEMBERS(SELF.record) & ~BIT(peer);
+    storedDelegations = storedDelegations | BIT(delegationCount);
+    SELF.delegations = BIT(delegationCount);
+    delegationCount++;
+    printf("node %d opens a delegation without node %d\n", node, peer);
+    publishCommit(0)
+  }
+}
+
+/* Delegator.handleFenceReply. The owner publishes its own commit index, which is at least the witness's commits. */
+inline closeDelegation() {
+  d_step {
+    SELF.role == OWNER && SELF.delegations != 0 && !IS_EXPOSED;
+    printf("node %d closes its delegation\n", node);
+#ifndef NO_CLOSING_FENCE
+    witness.fencedDelegations = witness.fencedDelegations | SELF.delegations;
+#endif
+    if
+#ifndef NO_CLOSING_ROLLBACK_CHECK
+    :: entries[witness.position].epoch == OWN_RECORD.epoch && !CONTAINS(SELF.log, witness.position) -> resignRole(node)
+#endif
+    :: else ->
+       storedDelegations = storedDelegations & ~SELF.delegations;
+       SELF.delegations = 0;
+#ifdef NO_CLOSING_POSITION
+       publishCommit(0)
+#else
+       publishCommit(witness.position)
+#endif
+    fi
+  }
+}
+
+/* The rejected design: the witness stores a position while the in-sync set is still receiving its entry. */
+inline storePositionEarly() {
+  d_step {
+    SELF.role == OWNER && SELF.delegations != 0 && WITNESS_ACCEPTS && IS_AFTER(SELF.log, witness.position);
+    witness.position = SELF.log;
+    printf("the witness stores position %d early\n", SELF.log)
+  }
+}
+
+/* Ownership.advanceCommitIndex and PartialCommits, for entry `choice`. It uses the witness if `peer` is 1. */
 inline commitEntry() {
   d_step {
     SELF.role == OWNER && choice < entryCount && CONTAINS(SELF.log, choice);
@@ -482,18 +599,20 @@ inline commitEntry() {
 #ifndef NO_EPOCH_START
     isAllowed = isAllowed && entries[choice].epoch == OWN_RECORD.epoch;
 #endif
+#ifdef NO_IN_SYNC_PUBLICATION
+    isAllowed = isAllowed && (peer == 0 || (OWN_DELEGATION.inSync & ~nodeSet) == 0);
+#else
+    isAllowed = isAllowed && (SELF.delegations == 0 || (OWN_DELEGATION.inSync & ~nodeSet) == 0);
+#endif
 #ifndef NO_WITNESS
     if
-    :: isAllowed && nodeSet != MEMBERS(SELF.record) && IS_EXPOSED -> isAllowed = false; restartNode()
-    :: isAllowed && nodeSet != MEMBERS(SELF.record) && !IS_EXPOSED ->
-       exposedNode = (snapshotNode == node -> node : exposedNode);
-       witnessedCommit = (IS_AFTER(choice, witnessedCommit) -> choice : witnessedCommit);
-#ifndef NO_WATCH_BARRIER
-       /* The write completes only after the watch has reported the current record. */
-       if
-       :: records[currentRecord].epoch > OWN_RECORD.epoch -> isAllowed = false; resignRole(node)
-       :: else
-       fi
+    :: isAllowed && nodeSet != MEMBERS(SELF.record) && peer == 0 -> publishCommit(choice)
+    :: isAllowed && nodeSet != MEMBERS(SELF.record) && peer == 1 ->
+#ifndef NO_DELEGATED_WITNESS
+       isAllowed = WITNESS_ACCEPTS;
+       witness.position = (isAllowed && IS_AFTER(choice, witness.position) -> choice : witness.position)
+#else
+       skip
 #endif
     :: else
     fi;
@@ -588,6 +707,7 @@ inline copyNode(target, source) {
   target.isServing = source.isServing;
   target.followsServedRecord = source.followsServedRecord;
   target.witnessed = source.witnessed;
+  target.delegations = source.delegations;
   for (first : 0 .. NODE_COUNT - 1) { target.answers[first] = source.answers[first] }
 }
 
@@ -647,6 +767,11 @@ init {
        select (node : 0 .. NODE_COUNT - 1);
        if
        :: readWitnesses()
+       :: fenceWitness()
+       :: closeDelegation()
+#ifdef EARLY_POSITIONS
+       :: storePositionEarly()
+#endif
        :: adoptLog()
        :: yieldTakeover()
        :: appendEdit()
@@ -670,6 +795,7 @@ init {
           select (peer : 0 .. NODE_COUNT - 1);
           if
           :: fencePeer()
+          :: openDelegation()
           :: handOverShard()
           :: finishMove()
           :: SELF.role == OWNER && peer != node && HAS(MEMBERS(SELF.record), peer) ->
@@ -682,6 +808,7 @@ init {
           fi
        :: SELF.role == OWNER && AWAITS_COMMIT ->
           selectEntry();
+          select (peer : 0 .. (SELF.delegations != 0));
           if
           :: commitEntry()
           :: else
