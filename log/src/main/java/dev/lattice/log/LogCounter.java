@@ -9,6 +9,7 @@ public enum LogCounter {
     HANDOVERS("handovers", "Shards that this node has handed over to another owner"),
     WITNESS_PUBLICATIONS("witness.publications", "Writes of the peers' disk positions to the coordinators"),
     WITNESS_READS("witness.reads", "Reads of all witnessed disk positions from the coordinators"),
+    DELEGATIONS("witness.delegations", "Times that this node has let other sequencers witness the commits of a shard"),
     COPIES("copies", "Shards that this node has copied from a peer"),
     COPY_BYTES("copy.bytes", "Bytes that this node has transferred for shard copies"),
     SCRUB_BYTES("scrub.bytes", "Bytes of the store that this node has read to verify them"),

@@ -22,6 +22,8 @@ public enum Feature {
     MARK_DETAILS(4),
     /** A sequencer stores a copy of the revocations and of the feature level. */
     LOCAL_METADATA(4),
+    /** An owner lets other sequencers witness the commits that a replica lacks. */
+    DELEGATED_WITNESSES(5),
     /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */
     DECLARATIONS(5);
 

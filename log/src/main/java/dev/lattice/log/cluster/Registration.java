@@ -11,6 +11,7 @@ import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.witness.RollbackDetector;
 import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -61,6 +62,7 @@ public final class Registration {
     private final Consumer<Result> onRegistered;
     private Map<String, Versioned<WitnessRecord>> witnessRecords = Map.of();
     private CrashMarker.@Nullable Position trustedPosition;
+    private boolean diskOld;
     private boolean cancelled;
 
     public Registration(NodeContext context, EntryApplier applier, Consumer<Result> onRegistered) {
@@ -135,6 +137,7 @@ public final class Registration {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
         LOGGER.info("Starting nodeId={} with diskAge={}, trustsMarker={}", environment.nodeId(), diskAge, trustsMarker);
+        diskOld = diskAge == DiskAge.OLD;
         var storage = new NodeStorage(context, contents, applier);
         for (Replica replica : storage.getReplicas()) {
             if (diskAge == DiskAge.OLD
@@ -168,6 +171,9 @@ public final class Registration {
             }
         };
         storage.writeIdentity(new DiskIdentity(config.clusterId(), nodeId, incarnation, diskIncarnation));
+        if (diskOld && Feature.DELEGATED_WITNESSES.isEnabledAt(config.featureLevel())) {
+            storage.getDelegateStore().markOld(incarnation);
+        }
         // If the incarnation were raised first, a crash could leave an unmarked disk that a later start trusts.
         storage.getGroupCommit()
                 .runAfterSync(() -> environment

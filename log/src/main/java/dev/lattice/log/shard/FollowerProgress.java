@@ -74,6 +74,11 @@ final class FollowerProgress extends Voter {
         return confirmedRound;
     }
 
+    @Override
+    long getMinRoundTripNanos() {
+        return peer.getMinRoundTripNanos();
+    }
+
     /** Returns whether the peer could take over by fetching only entries that the owner has in memory. */
     boolean isCaughtUp() {
         return phase == Phase.REPLICATING

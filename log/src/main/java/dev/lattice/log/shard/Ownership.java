@@ -1,10 +1,10 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.LogTail;
 import dev.lattice.log.storage.Replica;
-import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
@@ -31,6 +31,7 @@ final class Ownership {
     private final List<Voter> voters;
     private final List<Voter> nextVoters;
     private final List<Voter> members;
+    private final Delegator delegator;
     private final PartialCommits partialCommits;
     private final PartialCommits partialRounds;
     private final EpochConfirmations confirmations;
@@ -56,9 +57,23 @@ final class Ownership {
         this.voters = record.replicas().stream().map(this::getVoter).toList();
         this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
         this.members = Quorum.listMembers(record).stream().map(this::getVoter).toList();
-        this.partialCommits =
-                new PartialCommits(services, shard, replica.getTail()::getPrefix, this::advanceCommitIndex);
-        this.partialRounds = new PartialCommits(services, shard, round -> LogPrefix.EMPTY, this::completeConfirmations);
+        this.delegator = new Delegator(services, record, members, this::advanceCommits);
+        this.partialCommits = new PartialCommits(
+                services,
+                shard,
+                PartialCommits.Kind.ENTRIES,
+                members,
+                delegator,
+                replica.getTail()::getPrefix,
+                this::advanceCommitIndex);
+        this.partialRounds = new PartialCommits(
+                services,
+                shard,
+                PartialCommits.Kind.ROUNDS,
+                members,
+                delegator,
+                round -> LogPrefix.EMPTY,
+                this::completeConfirmations);
         services.scheduler().markDirty(shard);
     }
 
@@ -70,10 +85,14 @@ final class Ownership {
         return serving && getQuorumValue(Voter::getAvailability) > 0 && !lacksWitness();
     }
 
-    /** Returns whether entries cannot commit, because neither the last follower nor the coordinators answer. */
+    /** Returns whether entries cannot commit, because neither the last follower nor a witness answers. */
     boolean lacksWitness() {
-        return (partialCommits.hasPublicationTimedOut() || partialRounds.hasPublicationTimedOut())
-                && getLowestValue(Voter::getAvailability) == 0;
+        return (partialCommits.hasTimedOut() || partialRounds.hasTimedOut())
+                && Quorum.getLowestValue(members, Voter::getAvailability) == 0;
+    }
+
+    boolean needsNewEpoch() {
+        return delegator.needsNewEpoch();
     }
 
     long getEntriesPerSecond() {
@@ -157,7 +176,8 @@ final class Ownership {
     /** Handles timeouts, and returns whether a later review is needed. */
     boolean review() {
         appendRate.sampleRate(services.getNanos(), replica.getTail().getLastIndex());
-        boolean pending = partialCommits.isPublishing() || partialRounds.isPublishing();
+        boolean pending = partialCommits.isWaiting() || partialRounds.isWaiting();
+        pending |= serving && delegator.review();
         for (FollowerProgress follower : followers) {
             pending |= follower.review();
         }
@@ -174,23 +194,36 @@ final class Ownership {
         if (follower != null) {
             follower.handleLinkReset();
         }
+        delegator.handleLinkReset(peer);
     }
 
-    /** Exits if a follower has entries of this epoch that the owner lacks. Its witnesses may have crashed before they published. */
-    private void checkForRollback(ReplicaSummary follower) {
+    /** Exits if a peer knows an entry of this epoch that the owner lacks. Its witnesses may have crashed before they published. */
+    private void checkForRollback(LogPrefix prefix) {
         LogTail tail = replica.getTail();
-        if (follower.last().epoch() == record.epoch()
-                && follower.last().index() >= tail.getBase().index()
-                && !tail.containsPrefix(follower.getPrefix(follower.last()))) {
+        LogPosition position = prefix.position();
+        if (position.epoch() == record.epoch()
+                && position.index() >= tail.getBase().index()
+                && !tail.containsPrefix(prefix)) {
             throw services.network()
                     .getWitness()
                     .getDetector()
-                    .markDiskOld("it lacks its own entry at position=%s of shard=%d".formatted(follower.last(), shard));
+                    .markDiskOld("it lacks its own entry at position=%s of shard=%d".formatted(position, shard));
         }
     }
 
     /** Handles a response that carries this epoch. */
     void handleResponse(Peer peer, PeerResponse response) {
+        if (response instanceof PeerResponse.StoreCommitReply reply) {
+            delegator.handleStoreReply(peer, reply);
+        } else if (response instanceof PeerResponse.FenceDelegationsReply reply) {
+            checkForRollback(reply.commit());
+            delegator.handleFenceReply(peer, reply);
+        } else {
+            handleFollowerResponse(peer, response);
+        }
+    }
+
+    private void handleFollowerResponse(Peer peer, PeerResponse response) {
         FollowerProgress follower = findFollower(peer);
         if (follower == null) {
             return;
@@ -202,7 +235,7 @@ final class Ownership {
             follower.handleConfirmReply(reply.round());
             completeConfirmations();
         } else if (response instanceof PeerResponse.FenceReply reply) {
-            checkForRollback(reply.summary());
+            checkForRollback(reply.summary().getPrefix(reply.summary().last()));
             follower.handleFenceReply(reply);
         } else if (response instanceof PeerResponse.ProbeRequired) {
             follower.handleProbeRequired();
@@ -225,16 +258,23 @@ final class Ownership {
         }
     }
 
+    private void advanceCommits() {
+        advanceCommitIndex();
+        completeConfirmations();
+    }
+
     private void advanceCommitIndex() {
-        long quorumIndex = getQuorumValue(Voter::getCountedIndex);
-        // An earlier epoch's entry can be on a quorum and still be replaced, until an entry of this epoch follows it.
-        if (stopped || quorumIndex < epochStartIndex || (serving && quorumIndex <= replica.getCommitIndex())) {
+        if (stopped) {
             return;
         }
-        services.scheduler().activateShard(shard);
-        long commitIndex = partialCommits.admitEntries(
-                quorumIndex, getLowestValue(Voter::getMatchIndex), getLowestValue(Voter::getAvailability) > 0);
-        if (commitIndex < epochStartIndex || (serving && commitIndex <= replica.getCommitIndex())) {
+        // An earlier epoch's entry can be on a quorum and still be replaced, until an entry of this epoch follows it.
+        long firstIndex = serving ? replica.getCommitIndex() + 1 : epochStartIndex;
+        long quorumIndex = getQuorumValue(Voter::getCountedIndex);
+        if (quorumIndex >= firstIndex) {
+            services.scheduler().activateShard(shard);
+        }
+        long commitIndex = partialCommits.admitEntries(firstIndex, quorumIndex);
+        if (commitIndex < firstIndex) {
             return;
         }
         replica.advanceCommitIndex(commitIndex);
@@ -248,21 +288,9 @@ final class Ownership {
         services.listener().onServingStarted(shard, record.epoch(), unapplied.getUserEntries());
     }
 
-    /** Returns the lowest value among the members. Called for every commit. */
-    private long getLowestValue(ToLongFunction<Voter> getValue) {
-        long value = Long.MAX_VALUE;
-        for (int index = 0; index < members.size(); index++) {
-            value = Math.min(value, getValue.applyAsLong(members.get(index)));
-        }
-        return value;
-    }
-
     private void completeConfirmations() {
-        if (!confirmations.isEmpty()) {
-            confirmations.completeRounds(partialRounds.admitEntries(
-                    getQuorumValue(Voter::getCountedRound),
-                    getLowestValue(Voter::getCountedRound),
-                    getLowestValue(Voter::getAvailability) > 0));
+        if (!stopped && (!confirmations.isEmpty() || partialRounds.isWaiting())) {
+            confirmations.completeRounds(partialRounds.admitEntries(1, getQuorumValue(Voter::getCountedRound)));
         }
     }
 

@@ -30,6 +30,15 @@ final class Quorum {
         return 2 * nodeIds.stream().filter(isIncluded).count() > nodeIds.size();
     }
 
+    /** Returns {@link Long#MAX_VALUE} if there are no {@code voters}. Called for every acknowledgement. */
+    static long getLowestValue(List<? extends Voter> voters, ToLongFunction<Voter> getValue) {
+        long value = Long.MAX_VALUE;
+        for (int index = 0; index < voters.size(); index++) {
+            value = Math.min(value, getValue.applyAsLong(voters.get(index)));
+        }
+        return value;
+    }
+
     /** Returns the highest value that a majority of {@code voters} has reached. Called for every acknowledgement. */
     static <T> long getMajorityValue(List<T> voters, ToLongFunction<T> getValue) {
         long majorityValue = 0;

@@ -59,6 +59,10 @@ final class Reconfiguration {
             handOverShard();
             return true;
         }
+        if (ownership.needsNewEpoch() && tryAcquireChange()) {
+            changeRecord(context.getNodeId(), record.replicas(), List.of());
+            return true;
+        }
         ShardPlan plan = services.directory().getPlan(record.shard());
         if (plan == null || plan.targetReplicas().isEmpty()) {
             return false;

@@ -4,6 +4,7 @@ import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.storage.Verification;
+import dev.lattice.log.witness.Delegation;
 import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -57,6 +58,19 @@ final class ReplicaAnswers {
     /** Returns whether the answers alone cannot show which entries are committed. */
     boolean needsWitnessedCommit(ShardRecord record) {
         return !hasAnswers(Quorum.listMembers(record)) || hasFork(answers.keySet());
+    }
+
+    /**
+     * Returns whether only a delegate can show what {@code delegation} has committed. It cannot matter once a later epoch
+     * has begun, whose takeover has settled that, or if its whole in-sync set has answered without a fork.
+     */
+    boolean needsDelegate(ShardRecord record, LogPrefix witnessedCommit, Delegation delegation) {
+        return delegation.epoch()
+                        >= selectLog(record, witnessedCommit)
+                                .prefix()
+                                .position()
+                                .epoch()
+                && (!hasAnswers(delegation.inSyncIds()) || hasFork(answers.keySet()));
     }
 
     /**

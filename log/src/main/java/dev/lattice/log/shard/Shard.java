@@ -1,6 +1,8 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.LogCounter;
+import dev.lattice.log.storage.DelegateStore;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.transport.InboundLink;
@@ -169,6 +171,22 @@ final class Shard {
             follower.handleAppend(link, append);
         } else if (request instanceof PeerRequest.Confirm confirm) {
             follower.handleConfirm(link, confirm);
+        } else if (request instanceof PeerRequest.StoreCommit store) {
+            DelegateStore delegateStore = services.storage().getDelegateStore();
+            boolean accepted = store.incarnation() >= delegateStore.getFirstIncarnation()
+                    && delegateStore.storeCommit(shard, store.epoch(), store.number(), store.commit());
+            link.sendAfterSync(new PeerResponse.StoreCommitReply(
+                    shard,
+                    store.epoch(),
+                    store.number(),
+                    accepted,
+                    store.commit().position().index(),
+                    store.round()));
+        } else if (request instanceof PeerRequest.FenceDelegations fence) {
+            DelegateStore delegateStore = services.storage().getDelegateStore();
+            LogPrefix commit = delegateStore.fenceDelegations(shard, fence.epoch(), fence.number());
+            link.sendAfterSync(new PeerResponse.FenceDelegationsReply(
+                    shard, fence.epoch(), fence.number(), delegateStore.getFirstIncarnation(), commit));
         } else if (request instanceof PeerRequest.Fence fence) {
             // Learning the record ends this node's own role before the replica promises the higher epoch.
             services.directory().learnRecord(fence.record());
@@ -223,6 +241,8 @@ final class Shard {
         } else if (takeover != null) {
             if (response instanceof PeerResponse.FenceReply reply) {
                 takeover.handleFenceReply(peer, reply);
+            } else if (response instanceof PeerResponse.FenceDelegationsReply reply) {
+                takeover.handleDelegateReply(peer, reply);
             }
         } else if (response instanceof PeerResponse.Vote vote) {
             claim.handleVote(peer.getNodeId(), vote);

@@ -21,6 +21,7 @@ import dev.lattice.log.transfer.Transfers;
 import dev.lattice.log.transport.Hello;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
+import dev.lattice.log.witness.Delegation;
 import dev.lattice.log.witness.RollbackDetector;
 import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -68,8 +69,9 @@ public final class ShardHost {
         var witness = new Witness(
                 context,
                 storage.getGroupCommit(),
-                new RollbackDetector(context, node.incarnation(), registration.trustedPosition()));
-        witness.learnRecords(registration.witnessRecords());
+                new RollbackDetector(context, node.incarnation(), registration.trustedPosition()),
+                registration.witnessRecords(),
+                this::isObsolete);
         var network = new PeerNetwork(context, hello, shardCount, events, witness);
         var directory = new ShardDirectory(context, registration.shardRecords());
         services = new ShardServices(
@@ -329,6 +331,11 @@ public final class ShardHost {
         List<String> replicas = services.directory().getRecord(shard).replicas();
         return !replicas.contains(context.getNodeId())
                 || services.listPeers(replicas).stream().allMatch(Peer::isReachable);
+    }
+
+    private boolean isObsolete(Delegation delegation) {
+        Replica replica = storage.getReplica(delegation.shard());
+        return replica.getTail().getPosition(replica.getCommitIndex()).epoch() > delegation.epoch();
     }
 
     private ShardServices getServices() {

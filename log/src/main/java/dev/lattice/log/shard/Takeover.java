@@ -30,6 +30,7 @@ final class Takeover {
     private final Runnable onLogAdopted;
     private final ReplicaAnswers answers = new ReplicaAnswers();
     private final Map<Peer, PeerResponse.FenceReply> replies = new LinkedHashMap<>();
+    private final DelegationFence delegationFence;
     private final long startNanos;
     private final boolean followsServedRecord;
     private long nextFenceNanos;
@@ -49,6 +50,7 @@ final class Takeover {
         this.fence = new PeerRequest.Fence(services.directory().getVersionedRecord(replica.getShard()));
         this.record = fence.record().value();
         this.onLogAdopted = onLogAdopted;
+        this.delegationFence = new DelegationFence(services, record);
         this.startNanos = services.getNanos();
         // Any other successor of such a record needs the promises of the same replicas, for this epoch or a higher one.
         this.followsServedRecord = previous.epoch() == record.epoch() - 1
@@ -90,6 +92,7 @@ final class Takeover {
         }
         if (fetchSource == null && services.getNanos() >= nextFenceNanos) {
             sendFences();
+            delegationFence.sendFences();
         }
     }
 
@@ -110,7 +113,12 @@ final class Takeover {
         adoptLogIfSufficient();
     }
 
-    /** The read follows the change of the record, after which no earlier owner commits without a replica. */
+    void handleDelegateReply(Peer peer, PeerResponse.FenceDelegationsReply reply) {
+        delegationFence.handleReply(peer.getNodeId(), reply);
+        adoptLogIfSufficient();
+    }
+
+    /** The read follows the change of the record, after which no earlier owner publishes a commit or a delegation that it uses. */
     private void readWitnesses() {
         Witness witness = services.network().getWitness();
         witness.refreshObservations(() -> {
@@ -121,6 +129,7 @@ final class Takeover {
                 services.context().scheduleRetry(this::readWitnesses);
             } else {
                 witnessesRead = true;
+                delegationFence.start();
                 adoptLogIfSufficient();
             }
         });
@@ -166,9 +175,10 @@ final class Takeover {
         }
         answers.addAnswer(services.context().getNodeId(), ReplicaSummary.createAnswer(replica));
         boolean forced = record.permitsForcedTakeover() && answers.hasAnswers(Quorum.listMembers(record));
-        LogPrefix witnessedCommit = services.network().getWitness().getWitnessedCommit(record);
+        LogPrefix witnessedCommit = delegationFence.getWitnessedCommit();
         boolean sufficient = (witnessesRead || !answers.needsWitnessedCommit(record))
-                && answers.isSufficient(record, witnessedCommit);
+                && answers.isSufficient(record, witnessedCommit)
+                && delegationFence.isSufficient(answers);
         if (!forced && !sufficient) {
             return;
         }

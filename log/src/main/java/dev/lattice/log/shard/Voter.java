@@ -12,6 +12,10 @@ abstract class Voter {
     /** Returns the last confirmation round that the replica has answered. */
     abstract long getConfirmedRound();
 
+    long getMinRoundTripNanos() {
+        return 0;
+    }
+
     final long getCountedIndex() {
         return isVerified() ? getMatchIndex() : 0;
     }

@@ -7,6 +7,8 @@ import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +31,12 @@ public final class DiskRecovery implements JournalFormat.Visitor {
     }
 
     private final List<ShardReplay> shards = new ArrayList<>();
+    private final Map<Integer, DelegateState> delegateStates = new TreeMap<>();
     private final String nodeId;
     private final long clusterId;
     private @Nullable DiskIdentity identity;
     private long writeCounter;
+    private long firstDelegateIncarnation;
 
     private DiskRecovery(LogEnvironment environment, ClusterConfig config) {
         nodeId = environment.nodeId();
@@ -63,7 +67,9 @@ public final class DiskRecovery implements JournalFormat.Visitor {
         return new DiskContents(
                 recovery.identity,
                 recovery.writeCounter,
-                recovery.shards.stream().map(DiskRecovery::finishReplay).toList());
+                recovery.shards.stream().map(DiskRecovery::finishReplay).toList(),
+                recovery.delegateStates,
+                recovery.firstDelegateIncarnation);
     }
 
     @Override
@@ -92,6 +98,16 @@ public final class DiskRecovery implements JournalFormat.Visitor {
         } else if (tail.containsPosition(replay.appliedPosition)) {
             tail.discardThrough(replay.appliedPosition.index());
         }
+    }
+
+    @Override
+    public void visitDelegateState(int shard, DelegateState state) {
+        delegateStates.put(shard, state);
+    }
+
+    @Override
+    public void visitFirstDelegateIncarnation(long incarnation) {
+        firstDelegateIncarnation = incarnation;
     }
 
     private void replayRecord(long recordNumber, byte[] record) {

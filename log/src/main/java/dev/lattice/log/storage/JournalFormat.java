@@ -15,6 +15,8 @@ public final class JournalFormat {
     private static final int IDENTITY = 1;
     private static final int STATE = 2;
     private static final int ENTRIES = 3;
+    private static final int DELEGATE_STATE = 4;
+    private static final int FIRST_DELEGATE_INCARNATION = 5;
 
     /** Receives the operations of a record. */
     public interface Visitor {
@@ -24,6 +26,10 @@ public final class JournalFormat {
 
         /** The shard's log now ends with {@code batch}. */
         void visitEntries(int shard, EntryBatch batch);
+
+        default void visitDelegateState(int shard, DelegateState state) {}
+
+        default void visitFirstDelegateIncarnation(long incarnation) {}
     }
 
     private JournalFormat() {}
@@ -40,6 +46,14 @@ public final class JournalFormat {
         batch.writeTo(writer.writeByte(ENTRIES).writeVarint(shard));
     }
 
+    static void writeDelegateState(ByteWriter writer, int shard, DelegateState state) {
+        state.writeTo(writer.writeByte(DELEGATE_STATE).writeVarint(shard));
+    }
+
+    static void writeFirstDelegateIncarnation(ByteWriter writer, long incarnation) {
+        writer.writeByte(FIRST_DELEGATE_INCARNATION).writeVarint(incarnation);
+    }
+
     public static void readRecord(byte[] record, Visitor visitor) {
         var reader = new ByteReader(record);
         int version = reader.readByte();
@@ -53,6 +67,9 @@ public final class JournalFormat {
                 case IDENTITY -> visitor.visitIdentity(DiskIdentity.readFrom(reader));
                 case STATE -> visitor.visitState(reader.readVarint32(), ReplicaState.readFrom(reader));
                 case ENTRIES -> visitor.visitEntries(reader.readVarint32(), EntryBatch.readFrom(reader));
+                case DELEGATE_STATE ->
+                    visitor.visitDelegateState(reader.readVarint32(), DelegateState.readFrom(reader));
+                case FIRST_DELEGATE_INCARNATION -> visitor.visitFirstDelegateIncarnation(reader.readVarint());
                 default -> throw new MalformedDataException("Unknown journal operation=" + operation);
             }
         }

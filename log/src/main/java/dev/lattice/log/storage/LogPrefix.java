@@ -31,6 +31,10 @@ public record LogPrefix(LogPosition position, int checksum) implements Encodable
         writer.writeInt32(checksum);
     }
 
+    public LogPrefix selectLater(LogPrefix other) {
+        return other.position.isAfter(position) ? other : this;
+    }
+
     /** Returns whether a log with {@code otherChecksum} at this position is known to differ. */
     boolean differsFrom(int otherChecksum) {
         return checksum != otherChecksum && checksum != UNKNOWN_CHECKSUM && otherChecksum != UNKNOWN_CHECKSUM;

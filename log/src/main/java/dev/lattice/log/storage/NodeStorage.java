@@ -20,6 +20,7 @@ public final class NodeStorage {
     private final NodeContext context;
     private final EntryApplier entryApplier;
     private final GroupCommit groupCommit;
+    private final DelegateStore delegateStore;
     private final StoreWriter storeWriter;
     private final BatchRetention retention;
     private final BackgroundApplier applier;
@@ -35,6 +36,7 @@ public final class NodeStorage {
         this.entryApplier = entryApplier;
         int shardCount = contents.replicas().size();
         groupCommit = new GroupCommit(context, contents.writeCounter());
+        delegateStore = new DelegateStore(groupCommit, contents);
         storeWriter = new StoreWriter(context);
         retention = new BatchRetention(context, storeWriter);
         applier = new BackgroundApplier(
@@ -69,6 +71,10 @@ public final class NodeStorage {
 
     public GroupCommit getGroupCommit() {
         return groupCommit;
+    }
+
+    public DelegateStore getDelegateStore() {
+        return delegateStore;
     }
 
     public StoreWriter getStoreWriter() {
@@ -128,6 +134,7 @@ public final class NodeStorage {
     private void writeCheckpoint() {
         JournalFormat.writeIdentity(groupCommit.beginOperation(), Objects.requireNonNull(identity));
         replicas.forEach(Replica::writeCheckpoint);
+        delegateStore.writeCheckpoint();
     }
 
     private void reportApplied(Replica replica) {

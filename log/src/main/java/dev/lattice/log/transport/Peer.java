@@ -24,6 +24,7 @@ public final class Peer {
     private final FrameBuffer requests = new FrameBuffer();
     private @Nullable Link link;
     private String address = "";
+    private String zone = "";
     private long incarnation;
     private long nextConnectNanos;
     private long lastHeardNanos;
@@ -35,6 +36,7 @@ public final class Peer {
     private long eligibleSinceNanos;
     private LatencyMeter heartbeatMeter = new LatencyMeter();
     private @Nullable PeerRequest sentLeaseSet;
+    private boolean sendScheduled;
     private boolean connected;
     private boolean reachable;
     private boolean eligible;
@@ -57,6 +59,18 @@ public final class Peer {
         return address;
     }
 
+    public String getZone() {
+        return zone;
+    }
+
+    void setZone(String newZone) {
+        zone = newZone;
+    }
+
+    public long getIncarnation() {
+        return incarnation;
+    }
+
     /** Returns whether the current link has passed its handshake. Requests are dropped otherwise. */
     public boolean isConnected() {
         return connected;
@@ -77,6 +91,10 @@ public final class Peer {
     /** Returns whether the peer is in this node's cell, or replicates a shard with it. Only then is its round trip current. */
     public boolean isNeighbor() {
         return neighbor;
+    }
+
+    public long getMinRoundTripNanos() {
+        return heartbeatMeter.getMinRoundTripNanos();
     }
 
     public long getQueueingNanos() {
@@ -117,6 +135,18 @@ public final class Peer {
     public void sendRequest(PeerRequest request) {
         queueRequest(request);
         sendQueuedRequests();
+    }
+
+    /** Sends {@code request} after the current event, in one frame with that event's other requests. */
+    public void scheduleRequest(PeerRequest request) {
+        queueRequest(request);
+        if (!sendScheduled) {
+            sendScheduled = true;
+            context.getLoop().execute(() -> {
+                sendScheduled = false;
+                sendQueuedRequests();
+            });
+        }
     }
 
     /** Adds {@code request} to the frame that {@link PeerNetwork#sendQueuedRequests} sends. */

@@ -81,6 +81,7 @@ public final class PeerNetwork {
         } else {
             otherCellNodeIds.add(node.nodeId());
         }
+        getPeer(node.nodeId()).setZone(node.zone());
         getPeer(node.nodeId()).learnIncarnation(node.incarnation(), node.address());
     }
 

@@ -1,6 +1,7 @@
 package dev.lattice.log.transport;
 
 import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.WitnessRecord.Observation;
 import dev.lattice.protocol.codec.ByteReader;
@@ -33,6 +34,16 @@ public sealed interface PeerRequest extends TypedMessage {
                         EntryBatch.readFrom(fields));
             case CatchUp.TYPE -> new CatchUp(fields.readVarint32(), fields.readVarint(), fields.readBoolean());
             case Confirm.TYPE -> new Confirm(fields.readVarint32(), fields.readVarint(), fields.readVarint());
+            case StoreCommit.TYPE ->
+                new StoreCommit(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        LogPrefix.readFrom(fields));
+            case FenceDelegations.TYPE ->
+                new FenceDelegations(fields.readVarint32(), fields.readVarint(), fields.readVarint());
             default -> null;
         };
     }
@@ -175,6 +186,38 @@ public sealed interface PeerRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeList(observations, ObservationCodec::writeObservation);
+        }
+    }
+
+    /** Asks the delegate that was named at {@code incarnation} to witness {@code commit} and confirmation {@code round}. */
+    record StoreCommit(int shard, long epoch, long number, long incarnation, long round, LogPrefix commit)
+            implements PeerRequest, ShardMessage {
+        static final int TYPE = 10;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch).writeVarint(number);
+            commit.writeTo(writer.writeVarint(incarnation).writeVarint(round));
+        }
+    }
+
+    /** Asks a delegate to refuse the delegations before {@code (epoch, number)}, and to report its highest commit. */
+    record FenceDelegations(int shard, long epoch, long number) implements PeerRequest, ShardMessage {
+        static final int TYPE = 11;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch).writeVarint(number);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.lattice.log.transport;
 
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.WitnessRecord.Observation;
@@ -39,6 +40,21 @@ public sealed interface PeerResponse extends TypedMessage {
             case ProbeRequired.TYPE -> new ProbeRequired(fields.readVarint32(), fields.readVarint());
             case Superseded.TYPE -> new Superseded(fields.readVarint32(), fields.readVarint());
             case ConfirmReply.TYPE -> new ConfirmReply(fields.readVarint32(), fields.readVarint(), fields.readVarint());
+            case StoreCommitReply.TYPE ->
+                new StoreCommitReply(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readBoolean(),
+                        fields.readVarint(),
+                        fields.readVarint());
+            case FenceDelegationsReply.TYPE ->
+                new FenceDelegationsReply(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        LogPrefix.readFrom(fields));
             default -> null;
         };
     }
@@ -180,6 +196,40 @@ public sealed interface PeerResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeList(observations, ObservationCodec::writeObservation);
+        }
+    }
+
+    /** If {@code accepted}, delegation {@code number} is not fenced, and a position at or after {@code index} is fsynced. */
+    record StoreCommitReply(int shard, long epoch, long number, boolean accepted, long index, long round)
+            implements EpochResponse {
+        static final int TYPE = 10;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch).writeVarint(number);
+            writer.writeBoolean(accepted).writeVarint(index).writeVarint(round);
+        }
+    }
+
+    /** The fence is fsynced. {@code commit} covers what the sender has witnessed since {@code firstIncarnation}. */
+    record FenceDelegationsReply(int shard, long epoch, long number, long firstIncarnation, LogPrefix commit)
+            implements EpochResponse {
+        static final int TYPE = 11;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch).writeVarint(number);
+            commit.writeTo(writer.writeVarint(firstIncarnation));
         }
     }
 }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Each frame with entries or acknowledgements carries a {@link Report}.
- *   <li>A node publishes its observations to the coordinators when it loses a link, and with each commit that a replica lacks.
+ *   <li>A node publishes its observations to the coordinators when it loses a link, and with each commit that a replica lacks, unless it has published a {@link Delegation}.
  *   <li>A new link carries no request until its opener has read the coordinators or heard from all its peers, and each end has told the other what
  *       was observed of it.
  * </ul>
@@ -45,6 +46,9 @@ public final class Witness {
 
     private final WitnessedCommits ownCommits = new WitnessedCommits();
     private final WitnessedCommits storedCommits = new WitnessedCommits();
+    private final Delegations ownDelegations;
+    private final Predicate<Delegation> isObsolete;
+    private Map<String, Delegations> storedDelegations = Map.of();
     private final Set<String> linkedNodeIds = new HashSet<>();
     private final List<Runnable> publicationCallbacks = new ArrayList<>();
     private Runnable lateRefreshListener = () -> {};
@@ -59,11 +63,25 @@ public final class Witness {
     private boolean refreshFailed;
     private boolean closed;
 
-    public Witness(NodeContext context, GroupCommit groupCommit, RollbackDetector detector) {
+    /**
+     * @param records the table as read at this start
+     * @param isObsolete whether a later epoch of a delegation's shard has committed an entry
+     */
+    public Witness(
+            NodeContext context,
+            GroupCommit groupCommit,
+            RollbackDetector detector,
+            Map<String, Versioned<WitnessRecord>> records,
+            Predicate<Delegation> isObsolete) {
         this.context = context;
         this.groupCommit = groupCommit;
         this.detector = detector;
         this.nextPublicationNanos = context.getLoop().getNanoTime();
+        this.isObsolete = isObsolete;
+        learnRecords(records);
+        // Takeovers still need the delegations of earlier starts.
+        this.ownDelegations = Delegations.decodeDelegations(
+                storedRecord == null ? "" : storedRecord.value().delegations());
     }
 
     /** {@code listener} runs at the first successful read after a failed one, before any further publication. */
@@ -101,8 +119,11 @@ public final class Witness {
         }
     }
 
-    public void learnRecords(Map<String, Versioned<WitnessRecord>> records) {
+    private void learnRecords(Map<String, Versioned<WitnessRecord>> records) {
+        storedDelegations = new TreeMap<>();
         records.forEach((witnessId, record) -> {
+            storedDelegations.put(
+                    witnessId, Delegations.decodeDelegations(record.value().delegations()));
             learnObservations(record.value().observations());
             storedCommits.addCommits(record.value().commits());
             if (context.isLocalNode(witnessId)) {
@@ -135,6 +156,26 @@ public final class Witness {
         publicationCallbacks.add(callback);
         unpublished = true;
         requestPublication();
+    }
+
+    /** Returns the open delegations of {@code record}'s generation, as of the latest read of the coordinators. */
+    public List<Delegation> listDelegations(ShardRecord record) {
+        return storedDelegations.values().stream()
+                .flatMap(delegations -> delegations.findDelegation(record.shard()).stream())
+                .filter(delegation -> delegation.epoch() >= record.recoveryEpoch())
+                .toList();
+    }
+
+    /** Replaces this node's delegation of the shard, so the epoch of {@code delegation} must have committed an entry. */
+    public void publishDelegation(Delegation delegation, Runnable callback) {
+        ownDelegations.putDelegation(delegation);
+        publishCommit(delegation.shard(), LogPrefix.EMPTY, callback);
+    }
+
+    /** Replaces a fenced delegation by its {@code lastCommit}, in one write. */
+    public void withdrawDelegation(Delegation delegation, LogPrefix lastCommit) {
+        ownDelegations.removeDelegation(delegation);
+        publishCommit(delegation.shard(), lastCommit, () -> {});
     }
 
     public void handleNewLink(String nodeId) {
@@ -244,12 +285,14 @@ public final class Witness {
         int callbackCount = publicationCallbacks.size();
         context.incrementCounter(LogCounter.WITNESS_PUBLICATIONS, 1);
         String nodeId = context.getNodeId();
+        ownDelegations.removeDelegations(isObsolete);
         var record = new WitnessRecord(
                 observations.values().stream()
                         .map(observationsByWitness -> observationsByWitness.get(nodeId))
                         .filter(Objects::nonNull)
                         .toList(),
-                ownCommits.encodeCommits());
+                ownCommits.encodeCommits(),
+                ownDelegations.encodeDelegations());
         Versioned<WitnessRecord> previous = storedRecord;
         var published = new Versioned<>(record, previous == null ? 0 : previous.version() + 1);
         context.environment()

@@ -36,12 +36,14 @@ public final class TestNode {
     private @Nullable RunningNode running;
     private boolean stopping;
     private boolean supervised;
+    private String zone;
     private String cell = "";
     private int restartCount;
 
     TestNode(LogCluster cluster, String nodeId) {
         this.cluster = cluster;
         this.nodeId = nodeId;
+        this.zone = nodeId;
         this.disk = new SimulatedDisk(cluster.getSimulation());
         this.journal = disk.getJournal();
         this.store = disk.getStore();
@@ -56,6 +58,11 @@ public final class TestNode {
     /** Takes effect at the next start. */
     public void setCell(String newCell) {
         cell = newCell;
+    }
+
+    /** Takes effect at the next start. */
+    public void setZone(String newZone) {
+        zone = newZone;
     }
 
     public String getNodeId() {
@@ -120,7 +127,7 @@ public final class TestNode {
         var environment = new LogEnvironment(
                 nodeId,
                 nodeId,
-                nodeId,
+                zone,
                 cell,
                 process,
                 cluster.getNetwork().attachProcess(process),

@@ -7,11 +7,13 @@ import java.util.Objects;
  * What one sequencer has seen of the journals of its peers, and of its own. Written only by that sequencer.
  *
  * @param commits in Base64: the shard, position and checksum of its latest commits that one replica lacked
+ * @param delegations in Base64: the shards for which other sequencers witness such commits, and their names
  */
-public record WitnessRecord(List<Observation> observations, String commits) {
-    /** A release below feature level 4 stores no commits. */
+public record WitnessRecord(List<Observation> observations, String commits, String delegations) {
+    /** A release below feature level 4 stores no commits, and one below level 5 no delegations. */
     public WitnessRecord {
         commits = Objects.requireNonNullElse(commits, "");
+        delegations = Objects.requireNonNullElse(delegations, "");
     }
 
     /** The latest report that {@code witnessId} has received from {@code nodeId}. */

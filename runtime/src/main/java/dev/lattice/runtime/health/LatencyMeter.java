@@ -40,6 +40,11 @@ public final class LatencyMeter {
         return Math.max(0, lastRoundTripNanos - minRoundTripNanos);
     }
 
+    /** Returns the shortest round trip, which measures distance, or 0 before the first reply. */
+    public long getMinRoundTripNanos() {
+        return hasReply() ? minRoundTripNanos : 0;
+    }
+
     public boolean hasReply() {
         return replyCount > 0;
     }

@@ -1,0 +1,275 @@
+package dev.lattice.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.log.harness.LogCluster;
+import dev.lattice.log.harness.TestNode;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.testkit.SimulatedCoordinator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 owns shard 0, node 1 is in sync, and node 2 is absent. Nodes 3 and 4 are no replicas, so they are the delegates. */
+class DelegationTest {
+    private static final Duration STEP = Duration.ofSeconds(3);
+
+    private final LogCluster cluster = LogCluster.startCluster(5, 1, LogCluster.COMPACTING);
+    private final TestNode owner = cluster.getNode(0);
+    private final TestNode follower = cluster.getNode(1);
+    private final TestNode absent = cluster.getNode(2);
+    private final List<TestNode> delegates = cluster.getNodes().subList(3, 5);
+
+    @Test
+    void absentReplicaCostsConstantNumberOfWritesAndNoEpoch() {
+        List<Long> epochs = cluster.listEpochs();
+        long publicationCount = countPublications();
+        cluster.startLoad(Duration.ofMillis(2));
+
+        absent.kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        absent.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(countPublications() - publicationCount).isBetween(2L, 4L);
+        assertThat(hasStoredDelegation()).isFalse();
+        assertThat(cluster.listEpochs()).isEqualTo(epochs);
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
+    void lateReplicaCostsConstantNumberOfWrites() {
+        long publicationCount = countPublications();
+        cluster.startLoad(Duration.ofMillis(2));
+
+        cluster.getNetwork().impairHost(absent.getNodeId(), Duration.ofMillis(150), 0);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(countPublications() - publicationCount).isLessThan(20);
+        assertThat(cluster.measureLongestPause(STEP)).isLessThan(Duration.ofMillis(40));
+    }
+
+    @Test
+    void idleShardCommitsAndReadsWithoutCoordinators() {
+        removeReplica();
+        cluster.getCoordinator().setAvailable(false);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        cluster.commitEntries(0, 3);
+
+        assertThat(confirmEpoch(owner)).containsExactly(true);
+        cluster.startLoad(Duration.ofMillis(2));
+        assertThat(cluster.measureLongestPause(Duration.ofSeconds(10))).isLessThan(Duration.ofMillis(40));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void editingContinuesWhenDelegatesFail(int failedCount, boolean paused) {
+        removeReplica();
+        cluster.startLoad(Duration.ofMillis(5));
+
+        for (TestNode delegate : delegates.subList(0, failedCount)) {
+            if (paused) {
+                delegate.getProcess().pause();
+            } else {
+                delegate.kill();
+            }
+        }
+
+        assertThat(cluster.measureLongestPause(Duration.ofSeconds(10))).isLessThan(Duration.ofMillis(250));
+        assertThat(hasStoredDelegation()).isEqualTo(failedCount == 1);
+        owner.kill();
+        absent.start();
+        cluster.commitEntries(0, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3", "0, 4", "1, 3", "1, 4"})
+    void absentReplicaReplacesInSyncOneThatFailsWithDelegate(int failedIndex, int delegateIndex) {
+        removeReplica();
+        cluster.commitEntries(0, 3);
+
+        cluster.getNode(failedIndex).kill();
+        cluster.getNode(delegateIndex).kill();
+        absent.start();
+
+        cluster.commitEntries(0, 1);
+    }
+
+    @Test
+    void inSyncSetTakesOverWithoutDelegates() {
+        removeReplica();
+        cluster.commitEntries(0, 3);
+        cluster.getNodes().forEach(TestNode::kill);
+
+        owner.start();
+        follower.start();
+
+        cluster.commitEntries(0, 1);
+    }
+
+    /** With {@code entryCount} 0, the delegates have never heard of the delegation. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void restartedDelegatesPermitTakeoverWithoutOwner(int entryCount) {
+        removeReplica();
+        cluster.commitEntries(0, entryCount);
+        cluster.runFor(STEP);
+        cluster.getNodes().forEach(TestNode::kill);
+        delegates.forEach(TestNode::cutPower);
+
+        cluster.getNodes().subList(1, 5).forEach(TestNode::start);
+
+        cluster.commitEntries(0, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void delegateExposesCommitThatRestoredReplicaLacks(int restoredIndex, boolean delegatesErased) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        removeReplica();
+        Runnable restoreSnapshot = restored.saveDiskAndMarker();
+        cluster.commitEntries(0, 1);
+        // The checkpoints replace the journal record of the commit.
+        cluster.getCoordinator().setAvailable(false);
+        cluster.runFor(STEP);
+        cluster.getNodes().forEach(TestNode::kill);
+        cluster.getCoordinator().setAvailable(true);
+        if (delegatesErased) {
+            delegates.forEach(TestNode::eraseDisk);
+        }
+
+        restoreSnapshot.run();
+        restored.start();
+        absent.start();
+        delegates.forEach(TestNode::start);
+
+        assertShardWaitsFor(cluster.getNode(1 - restoredIndex));
+    }
+
+    @Test
+    void withdrawnDelegationLeavesItsLastCommitWithCoordinators() {
+        removeReplica();
+        Runnable restoreSnapshot = follower.saveDiskAndMarker();
+        cluster.commitEntries(0, 1);
+        delegates.get(0).kill();
+        cluster.runFor(STEP);
+        cluster.getNodes().forEach(TestNode::kill);
+        delegates.forEach(TestNode::eraseDisk);
+        owner.start();
+        owner.kill();
+
+        restoreSnapshot.run();
+        follower.start();
+        absent.start();
+
+        assertShardWaitsFor(owner);
+    }
+
+    /** The delegates restart, so they have no report of the owner that a handshake could compare. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 50})
+    void resumedOwnerCommitsNothingWithAbsentReplica(int appendCount) {
+        removeReplica();
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        cluster.getNodes().forEach(TestNode::kill);
+        absent.start();
+        delegates.forEach(TestNode::start);
+
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        IntStream.range(0, appendCount).forEach(index -> owner.getUser().tryAppend(0, 20));
+
+        assertShardWaitsFor(follower);
+    }
+
+    @Test
+    void delegatesFenceOwnerThatFollowerWithForgottenPromiseAccepts() {
+        cluster.isolateNode(absent);
+        cluster.runFor(STEP);
+        assertThat(hasStoredDelegation()).isTrue();
+        cluster.getNetwork().healPartitions();
+        cluster.partitionNodes(owner, follower);
+        cluster.partitionNodes(owner, absent);
+        cluster.getNetwork().partitionHosts(owner.getNodeId(), SimulatedCoordinator.HOST);
+        owner.getProcess().pause();
+        cluster.getNodes().stream()
+                .filter(node -> node != owner && node != absent)
+                .forEach(node -> cluster.getNetwork().suspendConnections(owner.getNodeId(), node.getNodeId()));
+        Runnable restoreSnapshot = follower.saveMachine();
+        cluster.commitEntries(0, 1);
+        absent.kill();
+
+        cluster.getNetwork().partitionHosts(follower.getNodeId(), SimulatedCoordinator.HOST);
+        delegates.forEach(delegate -> cluster.partitionNodes(follower, delegate));
+        restoreSnapshot.run();
+        owner.getProcess().resume();
+        cluster.getNetwork().unblockRoute(owner.getNodeId(), follower.getNodeId());
+        cluster.getNetwork().unblockRoute(follower.getNodeId(), owner.getNodeId());
+        assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
+
+        assertThat(confirmEpoch(owner)).containsExactly(false);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void secondZoneFailsBeforeFirstHasCaughtUp(int failedZone) {
+        var zonedCluster = new LogCluster(1, 9, 1, LogCluster.COMPACTING);
+        IntStream.range(0, 9).forEach(index -> zonedCluster.getNode(index).setZone("zone-" + index % 3));
+        zonedCluster.getNodes().forEach(TestNode::start);
+        zonedCluster.waitUntil("the first owner", zonedCluster::isSettled);
+        listZone(zonedCluster, 2).forEach(TestNode::kill);
+        zonedCluster.runFor(STEP);
+        zonedCluster.commitEntries(0, 3);
+        assertThat(zonedCluster.getNode(0).getCount("witness.delegations")).isEqualTo(1);
+
+        listZone(zonedCluster, failedZone).forEach(TestNode::kill);
+        listZone(zonedCluster, 2).forEach(TestNode::start);
+
+        zonedCluster.commitEntries(0, 1);
+    }
+
+    private static List<TestNode> listZone(LogCluster zonedCluster, int zone) {
+        return IntStream.of(zone, zone + 3, zone + 6)
+                .mapToObj(zonedCluster::getNode)
+                .toList();
+    }
+
+    private void removeReplica() {
+        absent.kill();
+        cluster.runFor(STEP);
+        assertThat(hasStoredDelegation()).isTrue();
+    }
+
+    private boolean hasStoredDelegation() {
+        return !cluster.readRecord(MetadataTable.WITNESSES, owner.getNodeId())
+                .delegations()
+                .isEmpty();
+    }
+
+    private List<Boolean> confirmEpoch(TestNode node) {
+        var confirmations = new ArrayList<Boolean>();
+        node.getUser().confirmEpoch(0, confirmations::add);
+        cluster.runFor(STEP);
+        return confirmations;
+    }
+
+    private long countPublications() {
+        return owner.getCount("witness.publications");
+    }
+
+    private void assertShardWaitsFor(TestNode dead) {
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.isServed(0)).isFalse();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(1);
+        dead.start();
+        cluster.assertReplicasConverge();
+    }
+}
