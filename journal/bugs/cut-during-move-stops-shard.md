@@ -32,8 +32,8 @@ On real processes, with 256 shards, 400 typists and three cuts while a cell was 
 
 An owner of that release has no such abort, and an upgraded replica cannot abort for it. With two of six sequencers on 0.3.0, one of four cuts that separated such an owner from the other current replicas left a shard unserved for the cut's 14 s.
 
-**Fix.** Placement first hands such a shard to an upgraded replica, which then executes the move (`MixedReleasePlans`, with its test). In real runs, owners of 0.3.0 began 1 of 151 moves, against 56 of 208, and the longest edit in four cuts took 1.5 s.
+**Fix.** Placement first hands such a shard to an upgraded replica, which then executes the move (`MixedReleasePlans`, removed with the support for servers below feature level 4). In real runs, owners of 0.3.0 began 1 of 151 moves, against 56 of 208, and the longest edit in four cuts took 1.5 s.
 
 **Not chosen.** Postponing all moves would block repairs, and an upgrade that drains the earlier nodes.
 
-**Open.** An owner of 0.3.0 still executes a move if it gets the shard in the second before, or if every upgraded replica is degraded, for which a repair must not wait (`MixedReleasePlansTest.everyMoveIsAbortableAlthoughUpgradedReplicaIsDegraded`).
+**What remained.** An owner of 0.3.0 still executes a move if it gets the shard in the second before, or if every upgraded replica is degraded, for which a repair must not wait.

@@ -1,5 +1,6 @@
 package dev.lattice.coordination.placement;
 
+import dev.lattice.coordination.ClusterView;
 import dev.lattice.coordination.NodeView;
 import dev.lattice.coordination.NodeView.Liveness;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -12,12 +13,16 @@ import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Judges each sequencer's liveness by when its status changes, on the observer's monotonic clock. */
 final class NodeTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeTracker.class);
     private static final long SILENCE_TIMEOUT_NANOS = NodeView.SILENCE_TIMEOUT.toNanos();
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -32,7 +37,10 @@ final class NodeTracker {
         Versioned<NodeIntent> intent;
 
         long lastReportNanos;
-        long lastHealthyNanos;
+
+        /** When the node was last healthy, or last silent together with its whole zone. */
+        long absenceStartNanos;
+
         long recoveryEndNanos;
         long slowStartEndNanos;
     }
@@ -40,6 +48,7 @@ final class NodeTracker {
     private final EventLoop loop;
     private final PlacementSettings settings;
     private final Map<String, Node> nodes = new TreeMap<>();
+    private Set<String> absentZones = Set.of();
 
     NodeTracker(EventLoop loop, PlacementSettings settings) {
         this.loop = loop;
@@ -58,6 +67,7 @@ final class NodeTracker {
      * @param contactStartNanos since when the coordinators have been reachable; earlier silence may be theirs
      */
     List<NodeView> getViews(long contactStartNanos) {
+        updateAbsentZones();
         var views = new ArrayList<NodeView>();
         for (Node node : nodes.values()) {
             if (node.record != null) {
@@ -73,13 +83,47 @@ final class NodeTracker {
         return loop.getNanoTime() < getNode(nodeId).slowStartEndNanos;
     }
 
+    /**
+     * Keeps the nodes of a silent zone from being replaced, if the other zones are too few to separate the replicas. The
+     * outage will probably end, and the copies would load the remaining zones when they carry the most.
+     */
+    private void updateAbsentZones() {
+        var nodesByZone = new TreeMap<String, List<Node>>();
+        for (Node node : nodes.values()) {
+            if (node.record != null
+                    && (node.intent == null || node.intent.value().action() == NodeIntent.Action.ACTIVE)) {
+                nodesByZone
+                        .computeIfAbsent(node.record.zone(), zone -> new ArrayList<>())
+                        .add(node);
+            }
+        }
+        int zoneCount = nodesByZone.size();
+        nodesByZone.values().removeIf(zoneNodes -> !zoneNodes.stream().allMatch(this::isSilent));
+        boolean hasEnoughZones = zoneCount - nodesByZone.size() >= ClusterView.REPLICATION_FACTOR;
+        // The silence of a zone's only sequencer is that of one machine.
+        nodesByZone.values().removeIf(zoneNodes -> hasEnoughZones || zoneNodes.size() == 1);
+        nodesByZone.forEach((zone, zoneNodes) -> {
+            zoneNodes.forEach(node -> node.absenceStartNanos = loop.getNanoTime());
+            if (!absentZones.contains(zone)) {
+                LOGGER.warn(
+                        "Every sequencer of zone={} is silent; their replicas are rebuilt only if they are drained",
+                        zone);
+            }
+        });
+        absentZones = nodesByZone.keySet();
+    }
+
+    private boolean isSilent(Node node) {
+        return node.status == null || loop.getNanoTime() - node.lastReportNanos > SILENCE_TIMEOUT_NANOS;
+    }
+
     private Liveness getLiveness(Node node, long contactStartNanos) {
         long nowNanos = loop.getNanoTime();
-        if (nowNanos - Math.max(node.lastHealthyNanos, contactStartNanos)
+        if (nowNanos - Math.max(node.absenceStartNanos, contactStartNanos)
                 > settings.replaceAfter().toNanos()) {
             return Liveness.GONE;
         }
-        if (node.status == null || nowNanos - node.lastReportNanos > SILENCE_TIMEOUT_NANOS) {
+        if (isSilent(node)) {
             return Liveness.SILENT;
         }
         return nowNanos < node.recoveryEndNanos ? Liveness.RECOVERING : Liveness.STABLE;
@@ -100,7 +144,7 @@ final class NodeTracker {
             startRecovery(node);
         }
         if (status.value().diskHealthy()) {
-            node.lastHealthyNanos = nowNanos;
+            node.absenceStartNanos = nowNanos;
         }
         node.lastReportNanos = nowNanos;
         node.status = status;
@@ -115,7 +159,7 @@ final class NodeTracker {
     private Node getNode(String nodeId) {
         return nodes.computeIfAbsent(nodeId, unused -> {
             var node = new Node();
-            node.lastHealthyNanos = loop.getNanoTime();
+            node.absenceStartNanos = loop.getNanoTime();
             return node;
         });
     }

@@ -118,13 +118,10 @@ public final class Placement {
         Map<Integer, String> owners = OwnerPlanner.planOwners(
                 cluster, targets, loads, nodeTracker::isInSlowStart, settings.maxHandoversPerSecond());
         for (ShardView shard : cluster.shards()) {
-            ShardPlan plan = MixedReleasePlans.adjustPlan(
-                    cluster,
-                    shard,
-                    new ShardPlan(
-                            shard.getShard(),
-                            Objects.requireNonNull(owners.get(shard.getShard())),
-                            Objects.requireNonNull(targets.get(shard.getShard()))));
+            var plan = new ShardPlan(
+                    shard.getShard(),
+                    Objects.requireNonNull(owners.get(shard.getShard())),
+                    Objects.requireNonNull(targets.get(shard.getShard())));
             if (!plan.equals(shard.plan())) {
                 writePlan(plan);
             }

@@ -47,12 +47,6 @@ final class ModelCluster {
     /** These report to the coordinators, but receive nothing from their peers. */
     final Set<String> unreachableNodes = new HashSet<>();
 
-    /** These run release 0.3.0. */
-    final Set<String> previousReleaseNodes = new HashSet<>();
-
-    /** The moves by an owner of release 0.3.0 of a shard with a working, upgraded replica. */
-    int unabortableMoveCount;
-
     int copyDurationSeconds = 3;
     int handoverCount;
     int moveCount;
@@ -211,11 +205,6 @@ final class ModelCluster {
         }
         copySeconds.remove(shard.shard());
         moveCount++;
-        if (previousReleaseNodes.contains(shard.owner())
-                && shard.replicas().stream()
-                        .anyMatch(nodeId -> isWorking(nodeId) && !previousReleaseNodes.contains(nodeId))) {
-            unabortableMoveCount++;
-        }
         return plan.targetReplicas();
     }
 
@@ -259,7 +248,7 @@ final class ModelCluster {
                         Map.of(),
                         List.copyOf(degradedNodes),
                         List.of(),
-                        previousReleaseNodes.contains(nodeId) ? new NodeRelease("0.3.0", 3) : NodeRelease.CURRENT,
+                        NodeRelease.CURRENT,
                         Map.of(),
                         Map.of(),
                         List.of(),

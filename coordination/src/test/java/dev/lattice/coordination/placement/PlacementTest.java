@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
@@ -66,6 +67,34 @@ class PlacementTest {
         cluster.runSeconds(60);
         assertThat(cluster.getOwnedShards("n0")).hasSize(64);
         assertThat(cluster.maxHandoversInOneSecond).isLessThanOrEqualTo(ModelCluster.SETTINGS.maxHandoversPerSecond());
+    }
+
+    @Test
+    void keepsReplicasOfSilentZoneAlsoWhileItsNodesReturnInTurn() {
+        ModelCluster cluster = createCluster(64, "abcabc");
+
+        List.of("n2", "n5").forEach(cluster::stopNode);
+        cluster.runSeconds(3 * ModelCluster.REPLACE_AFTER.toSeconds());
+        cluster.startNode("n2", "c");
+        cluster.runSeconds(ModelCluster.REPLACE_AFTER.toSeconds() / 2);
+        cluster.startNode("n5", "c");
+        cluster.runSeconds(60);
+
+        assertThat(cluster.moveCount).isZero();
+        assertThat(cluster.getOwnedShards("n5")).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abcabc, n2 n5, n2 n5", "abcabcd, n2 n5, ''", "abca, n2, ''", "abcabc, n2, ''"})
+    void replacesSilentNodesThatAreDrainedOrNoIrreplaceableZone(String zones, String stoppedIds, String drainedIds) {
+        ModelCluster cluster = createCluster(64, zones);
+        List<String> nodeIds = List.of(stoppedIds.split(" ", -1));
+
+        nodeIds.forEach(cluster::stopNode);
+        nodeIds.stream().filter(drainedIds::contains).forEach(nodeId -> cluster.setIntent(nodeId, Action.DRAIN));
+        cluster.runSeconds(3 * ModelCluster.REPLACE_AFTER.toSeconds());
+
+        assertThat(nodeIds).allMatch(nodeId -> cluster.countReplicas(nodeId) == 0);
     }
 
     @Test
