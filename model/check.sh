@@ -11,6 +11,9 @@ readonly FAILOVER="MAX_RECORD_COUNT=4 MAX_EDIT_COUNT=1"
 readonly RESUME="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=2 MAX_EDIT_COUNT=2"
 readonly LONG_RESUME="SEQUENCER_ROLLBACK MAX_RECORD_COUNT=3 MAX_EDIT_COUNT=1"
 readonly DELEGATION="$RESUME MAX_DELEGATION_COUNT=1"
+readonly FIRST_DELEGATION="$DELEGATION DELEGATORS=1 ABSENT_NODES=4 SUCCESSORS=0"
+readonly RESUMED_OWNER="$FIRST_DELEGATION RESUMED_NODES=1"
+readonly RESUMED_FOLLOWER="$FIRST_DELEGATION RESUMED_NODES=2"
 readonly MOVE="NODE_COUNT=5 MOVE_TARGET=28 MAX_EDIT_COUNT=0"
 readonly LOSS="$MOVE COORDINATOR_ROLLBACK"
 readonly LOST_START="$LOSS CLAIMANTS=2 SUCCESSORS=0 RESTORED_RECORDS=1"
@@ -21,7 +24,7 @@ readonly LOST_END="$LOSS CLAIMANTS=9 SUCCESSORS=0 RESTORED_RECORDS=2"
 readonly INSTANCE_TABLE="\
 failover                small holds $FAILOVER
 resume                  small holds $RESUME
-delegation              small holds $DELEGATION
+delegation              small holds $FIRST_DELEGATION
 move                    small holds $MOVE MAX_RECORD_COUNT=4
 lost-writes             small holds $LOSS MAX_RECORD_COUNT=4
 lost-start-of-move      small holds $LOST_START MAX_RECORD_COUNT=5
@@ -37,15 +40,15 @@ no-own-report           small fails $RESUME NO_OWN_REPORT
 no-fork-check           small fails $RESUME NO_FORK_CHECK
 no-epoch-start-fork     small fails $LONG_RESUME NO_EPOCH_START_FORK_CHECK
 no-owner-rollback-check small fails $RESUME NO_OWNER_ROLLBACK_CHECK
-no-delegated-witness    small fails $DELEGATION NO_DELEGATED_WITNESS
-no-delegation-read      small fails $DELEGATION NO_DELEGATION_READ
-no-witness-fence        small fails $DELEGATION NO_WITNESS_FENCE
-no-in-sync-publication  small fails $DELEGATION NO_IN_SYNC_PUBLICATION
-no-in-sync-fork-check   small fails $DELEGATION NO_IN_SYNC_FORK_CHECK
-no-closing-fence        small fails $DELEGATION NO_CLOSING_FENCE
-no-closing-check        small fails $DELEGATION NO_CLOSING_ROLLBACK_CHECK
-no-closing-position     small fails $DELEGATION NO_CLOSING_POSITION
-early-positions         small fails $DELEGATION EARLY_POSITIONS
+no-delegate             small fails $RESUMED_FOLLOWER NO_DELEGATE
+no-delegation-read      small fails $RESUMED_FOLLOWER NO_DELEGATION_READ
+no-delegate-fence       small fails $RESUMED_FOLLOWER NO_DELEGATE_FENCE
+no-in-sync-publication  small fails $RESUMED_OWNER NO_IN_SYNC_PUBLICATION
+no-in-sync-fork-check   small fails $RESUMED_OWNER NO_IN_SYNC_FORK_CHECK
+no-closing-fence        small fails $RESUMED_OWNER NO_CLOSING_FENCE
+no-closing-check        small fails $RESUMED_OWNER NO_CLOSING_ROLLBACK_CHECK
+no-closing-position     small fails $RESUMED_FOLLOWER NO_CLOSING_POSITION
+early-positions         small fails $RESUMED_OWNER EARLY_POSITIONS
 no-value-comparison     small fails $LOST_CANCEL MAX_RECORD_COUNT=7 NO_VALUE_COMPARISON
 no-later-record-check   small fails $LOST_START MAX_RECORD_COUNT=5 NO_LATER_RECORD_CHECK
 no-other-owner-check    small fails $LOST_START MAX_RECORD_COUNT=5 NO_OTHER_OWNER_CHECK
@@ -55,6 +58,9 @@ no-cancel-attempt-check small fails $LOST_CANCEL MAX_RECORD_COUNT=5 NO_CANCEL_AT
 no-record-confirmation  small fails $LOST_START MAX_RECORD_COUNT=5 NO_RECORD_CONFIRMATION
 both-rollbacks          small fails $RESUME COORDINATOR_ROLLBACK
 long-resume             large holds $LONG_RESUME
+any-delegation          large holds $DELEGATION
+two-delegations         large holds $RESUME MAX_DELEGATION_COUNT=2
+long-delegation         large holds $LONG_RESUME MAX_DELEGATION_COUNT=1 SUCCESSORS=0
 long-lost-writes        large holds $LOSS MAX_RECORD_COUNT=5
 long-lost-start-of-move large holds $LOST_START MAX_RECORD_COUNT=6
 long-lost-cancel        large holds $LOST_CANCEL MAX_RECORD_COUNT=7

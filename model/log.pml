@@ -25,6 +25,16 @@
 #ifndef RESTORED_RECORDS
 #define RESTORED_RECORDS 255
 #endif
+/* The nodes that may return to a snapshot, that may open a delegation, and that its in-sync set may leave out. */
+#ifndef RESUMED_NODES
+#define RESUMED_NODES 63
+#endif
+#ifndef DELEGATORS
+#define DELEGATORS 63
+#endif
+#ifndef ABSENT_NODES
+#define ABSENT_NODES 63
+#endif
 /* Both counts include the initial one. */
 #ifndef MAX_RECORD_COUNT
 #define MAX_RECORD_COUNT 3
@@ -80,8 +90,8 @@ typedef Delegation {
   byte inSync
 }
 
-/* One witness stands for all of a delegation: a commit needs each of them, and a fence any one. */
-typedef Witness {
+/* One delegate stands for all of a delegation: a commit needs each of them, and a fence any one. */
+typedef Delegate {
   byte fencedEpoch;       /* It refuses the delegations of lower epochs, */
   byte fencedDelegations; /* and these. */
   byte position
@@ -117,7 +127,7 @@ byte storedDelegations;
 
 Delegation delegations[MAX_DELEGATION_COUNT + 1];
 byte delegationCount;
-Witness witness;
+Delegate delegate;
 
 Node snapshot;
 byte snapshotNode = NONE;
@@ -368,15 +378,15 @@ inline readWitnesses() {
 }
 
 /* DelegationFence */
-inline fenceWitness() {
+inline fenceDelegate() {
   d_step {
     SELF.role == TAKEOVER && SELF.delegations != 0;
-#ifndef NO_WITNESS_FENCE
-    witness.fencedEpoch = (witness.fencedEpoch < OWN_RECORD.epoch -> OWN_RECORD.epoch : witness.fencedEpoch);
+#ifndef NO_DELEGATE_FENCE
+    delegate.fencedEpoch = (delegate.fencedEpoch < OWN_RECORD.epoch -> OWN_RECORD.epoch : delegate.fencedEpoch);
 #endif
-    SELF.witnessed = (IS_AFTER(witness.position, SELF.witnessed) -> witness.position : SELF.witnessed);
+    SELF.witnessed = (IS_AFTER(delegate.position, SELF.witnessed) -> delegate.position : SELF.witnessed);
     SELF.delegations = 0;
-    printf("node %d fences the witness, whose position is %d\n", node, witness.position)
+    printf("node %d fences the delegate, whose position is %d\n", node, delegate.position)
   }
 }
 
@@ -434,7 +444,7 @@ inline selectLog() {
     :: else
     fi
   }
-  /* A delegation needs no witness if a later epoch has begun, or if its in-sync set has answered and no two logs are forks. */
+  /* A delegation needs no delegate if a later epoch has begun, or if its in-sync set has answered and no two logs are forks. */
   for (first : 0 .. delegationCount - 1) {
     isAllowed = isAllowed && (!HAS(SELF.delegations, first) || delegations[first].epoch < entries[highest].epoch ||
                               (!hasFork && (delegations[first].inSync & ~nodeSet) == 0))
@@ -537,13 +547,13 @@ inline publishCommit(entry) {
 
 /* An owner has at most one delegation, and an instance at most two. */
 #define OWN_DELEGATION delegations[SELF.delegations >> 1]
-#define WITNESS_ACCEPTS (witness.fencedEpoch <= OWN_RECORD.epoch && (witness.fencedDelegations & SELF.delegations) == 0)
+#define DELEGATE_ACCEPTS (delegate.fencedEpoch <= OWN_RECORD.epoch && (delegate.fencedDelegations & SELF.delegations) == 0)
 
 /* Delegator.openDelegation, for an in-sync set without node `peer`. */
 inline openDelegation() {
   d_step {
     SELF.role == OWNER && SELF.delegations == 0 && delegationCount < MAX_DELEGATION_COUNT && !IS_EXPOSED &&
-    HAS(MEMBERS(SELF.record), peer);
+    HAS(DELEGATORS, node) && HAS(MEMBERS(SELF.record) & ABSENT_NODES, peer);
     delegations[delegationCount].epoch = OWN_RECORD.epoch;
     delegations[delegationCount].inSync = MEMBERS(SELF.record) & ~BIT(peer);
     storedDelegations = storedDelegations | BIT(delegationCount);
@@ -554,17 +564,17 @@ inline openDelegation() {
   }
 }
 
-/* Delegator.handleFenceReply. The owner publishes its own commit index, which is at least the witness's commits. */
+/* Delegator.handleFenceReply. The owner publishes its own commit index, which is at least the delegate's commits. */
 inline closeDelegation() {
   d_step {
     SELF.role == OWNER && SELF.delegations != 0 && !IS_EXPOSED;
     printf("node %d closes its delegation\n", node);
 #ifndef NO_CLOSING_FENCE
-    witness.fencedDelegations = witness.fencedDelegations | SELF.delegations;
+    delegate.fencedDelegations = delegate.fencedDelegations | SELF.delegations;
 #endif
     if
 #ifndef NO_CLOSING_ROLLBACK_CHECK
-    :: entries[witness.position].epoch == OWN_RECORD.epoch && !CONTAINS(SELF.log, witness.position) -> resignRole(node)
+    :: entries[delegate.position].epoch == OWN_RECORD.epoch && !CONTAINS(SELF.log, delegate.position) -> resignRole(node)
 #endif
     :: else ->
        storedDelegations = storedDelegations & ~SELF.delegations;
@@ -572,22 +582,22 @@ inline closeDelegation() {
 #ifdef NO_CLOSING_POSITION
        publishCommit(0)
 #else
-       publishCommit(witness.position)
+       publishCommit(delegate.position)
 #endif
     fi
   }
 }
 
-/* The rejected design: the witness stores a position while the in-sync set is still receiving its entry. */
+/* The rejected design: the delegate stores a position while the in-sync set is still receiving its entry. */
 inline storePositionEarly() {
   d_step {
-    SELF.role == OWNER && SELF.delegations != 0 && WITNESS_ACCEPTS && IS_AFTER(SELF.log, witness.position);
-    witness.position = SELF.log;
-    printf("the witness stores position %d early\n", SELF.log)
+    SELF.role == OWNER && SELF.delegations != 0 && DELEGATE_ACCEPTS && IS_AFTER(SELF.log, delegate.position);
+    delegate.position = SELF.log;
+    printf("the delegate stores position %d early\n", SELF.log)
   }
 }
 
-/* Ownership.advanceCommitIndex and PartialCommits, for entry `choice`. It uses the witness if `peer` is 1. */
+/* Ownership.advanceCommitIndex and PartialCommits, for entry `choice`. It uses the delegate if `peer` is 1. */
 inline commitEntry() {
   d_step {
     SELF.role == OWNER && choice < entryCount && CONTAINS(SELF.log, choice);
@@ -608,9 +618,9 @@ inline commitEntry() {
     if
     :: isAllowed && nodeSet != MEMBERS(SELF.record) && peer == 0 -> publishCommit(choice)
     :: isAllowed && nodeSet != MEMBERS(SELF.record) && peer == 1 ->
-#ifndef NO_DELEGATED_WITNESS
-       isAllowed = WITNESS_ACCEPTS;
-       witness.position = (isAllowed && IS_AFTER(choice, witness.position) -> choice : witness.position)
+#ifndef NO_DELEGATE
+       isAllowed = DELEGATE_ACCEPTS;
+       delegate.position = (isAllowed && IS_AFTER(choice, delegate.position) -> choice : delegate.position)
 #else
        skip
 #endif
@@ -715,7 +725,7 @@ hidden Node emptyNode;
 
 inline saveSnapshot() {
   d_step {
-    snapshotNode == NONE && !hasResumed;
+    snapshotNode == NONE && !hasResumed && HAS(RESUMED_NODES, node);
     snapshotNode = node;
     copyNode(snapshot, SELF);
     printf("node %d is saved\n", node)
@@ -735,6 +745,18 @@ inline resumeSnapshot() {
   }
 }
 #endif
+
+/* The delegate forgets everything, which covers each of its snapshots. */
+inline rollBackDelegate() {
+  d_step {
+    snapshotNode == NONE && !hasResumed && delegationCount > 0 && HAS(RESUMED_NODES, NODE_COUNT);
+    hasResumed = true;
+    delegate.fencedEpoch = 0;
+    delegate.fencedDelegations = 0;
+    delegate.position = 0;
+    printf("the delegate is rolled back\n")
+  }
+}
 
 /* ---------------------------------------------------------------- Schedule */
 
@@ -767,7 +789,7 @@ init {
        select (node : 0 .. NODE_COUNT - 1);
        if
        :: readWitnesses()
-       :: fenceWitness()
+       :: fenceDelegate()
        :: closeDelegation()
 #ifdef EARLY_POSITIONS
        :: storePositionEarly()
@@ -780,6 +802,7 @@ init {
 #ifdef SEQUENCER_ROLLBACK
        :: saveSnapshot()
        :: resumeSnapshot()
+       :: rollBackDelegate()
 #endif
        :: select (choice : 0 .. recordCount - 1);
           if

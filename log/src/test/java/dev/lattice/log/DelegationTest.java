@@ -152,6 +152,29 @@ class DelegationTest {
         assertShardWaitsFor(cluster.getNode(1 - restoredIndex));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedRecoveryContinuesShardWhoseOwnerAndDelegatesAreLost(boolean delegatesErased) {
+        removeReplica();
+        cluster.commitEntries(0, 3);
+        owner.kill();
+        delegates.forEach(TestNode::eraseDisk);
+        if (delegatesErased) {
+            delegates.forEach(TestNode::start);
+        }
+        absent.start();
+        cluster.runFor(Duration.ofSeconds(20));
+        List<Long> epochs = cluster.listEpochs();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.listEpochs()).isEqualTo(epochs);
+        assertThat(cluster.isServed(0)).isFalse();
+
+        cluster.forceRecovery(0);
+
+        cluster.commitEntries(0, 1);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
+    }
+
     @Test
     void withdrawnDelegationLeavesItsLastCommitWithCoordinators() {
         removeReplica();

@@ -62,6 +62,12 @@ final class RollbackSchedule {
         }
         runForGap();
         List<Runnable> returns = new ArrayList<>(List.of(restoreSnapshot, returnLagging));
+        // Any other sequencer may be a delegate.
+        for (SequencerHost host : run.cluster.getSequencers()) {
+            if (!List.of(restored, lagging, witness).contains(host) && random.nextInt(3) == 0) {
+                returns.add(takeOutReplica(host));
+            }
+        }
         while (!returns.isEmpty()) {
             context.traceEvent("END of a rollback step");
             returns.remove(random.nextInt(returns.size())).run();

@@ -1,10 +1,14 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaSummary;
+import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.log.witness.Delegation;
+import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.List;
 
@@ -103,12 +107,28 @@ final class Claim {
         votes.addAnswer(context.getNodeId(), ReplicaSummary.createAnswer(replica));
         ShardRecord record = getRecord();
         ShardRecord claimed = ClaimRules.createClaimedRecord(record, context.getNodeId());
+        Witness witness = services.network().getWitness();
+        LogPrefix witnessedCommit = witness.getWitnessedCommit(claimed);
         if (ClaimRules.hasSeenOtherRecord(replica.getState(), record)
-                || !votes.isSufficient(claimed, services.network().getWitness().getWitnessedCommit(claimed))) {
+                || !votes.isSufficient(claimed, witnessedCommit)) {
+            return;
+        }
+        if (witness.listDelegations(claimed).stream()
+                .anyMatch(delegation ->
+                        votes.needsDelegate(claimed, witnessedCommit, delegation) && !canFence(delegation))) {
+            // The takeover would hold the lease in vain, which hides the shard from a forced recovery. Or the read is
+            // outdated.
+            witness.refreshObservations(() -> {});
             return;
         }
         votes.clear();
         services.directory().changeRecord(claimed);
+    }
+
+    private boolean canFence(Delegation delegation) {
+        List<String> delegateIds = services.network().getWitness().listIntactDelegates(delegation);
+        return services.listPeers(delegateIds).stream().anyMatch(Peer::isReachable)
+                || services.listPeers(delegation.inSyncIds()).stream().allMatch(Peer::isReachable);
     }
 
     private boolean canClaim() {

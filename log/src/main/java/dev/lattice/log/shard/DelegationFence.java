@@ -8,12 +8,11 @@ import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A takeover's view of the open delegations of earlier owners, and of the commits that their delegates have stored. */
+/** A takeover's view of the open delegations of earlier owners. */
 final class DelegationFence {
     private final ShardServices services;
     private final ShardRecord record;
     private final List<Delegation> unfencedDelegations = new ArrayList<>();
-    private LogPrefix delegatedCommit = LogPrefix.EMPTY;
 
     DelegationFence(ShardServices services, ShardRecord record) {
         this.services = services;
@@ -35,19 +34,14 @@ final class DelegationFence {
 
     void handleReply(String nodeId, PeerResponse.FenceDelegationsReply reply) {
         unfencedDelegations.removeIf(delegation -> delegation.isWitnessedBy(nodeId, reply.firstIncarnation()));
-        if (reply.commit().position().epoch() >= record.recoveryEpoch()) {
-            delegatedCommit = delegatedCommit.selectLater(reply.commit());
-        }
-    }
-
-    /** Returns the highest commit that the coordinators or a delegate have reported. */
-    LogPrefix getWitnessedCommit() {
-        return services.network().getWitness().getWitnessedCommit(record).selectLater(delegatedCommit);
+        services.network()
+                .getWitness()
+                .learnDelegatedCommit(nodeId, reply.firstIncarnation(), record.shard(), reply.commit());
     }
 
     /** Returns whether {@code answers} suffice without the delegations that no delegate has fenced. */
-    boolean isSufficient(ReplicaAnswers answers) {
+    boolean isSufficient(ReplicaAnswers answers, LogPrefix witnessedCommit) {
         return unfencedDelegations.stream()
-                .noneMatch(delegation -> answers.needsDelegate(record, getWitnessedCommit(), delegation));
+                .noneMatch(delegation -> answers.needsDelegate(record, witnessedCommit, delegation));
     }
 }

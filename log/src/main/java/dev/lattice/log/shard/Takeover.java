@@ -175,10 +175,10 @@ final class Takeover {
         }
         answers.addAnswer(services.context().getNodeId(), ReplicaSummary.createAnswer(replica));
         boolean forced = record.permitsForcedTakeover() && answers.hasAnswers(Quorum.listMembers(record));
-        LogPrefix witnessedCommit = delegationFence.getWitnessedCommit();
+        LogPrefix witnessedCommit = services.network().getWitness().getWitnessedCommit(record);
         boolean sufficient = (witnessesRead || !answers.needsWitnessedCommit(record))
                 && answers.isSufficient(record, witnessedCommit)
-                && delegationFence.isSufficient(answers);
+                && delegationFence.isSufficient(answers, witnessedCommit);
         if (!forced && !sufficient) {
             return;
         }

@@ -12,6 +12,7 @@ import dev.lattice.protocol.cluster.WitnessRecord.Report;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,8 @@ public final class Witness {
 
     private final WitnessedCommits ownCommits = new WitnessedCommits();
     private final WitnessedCommits storedCommits = new WitnessedCommits();
+    private final WitnessedCommits delegatedCommits = new WitnessedCommits();
+    private final Map<String, Long> firstIncarnationsByDelegate = new HashMap<>();
     private final Delegations ownDelegations;
     private final Predicate<Delegation> isObsolete;
     private Map<String, Delegations> storedDelegations = Map.of();
@@ -144,9 +147,10 @@ public final class Witness {
         startDueRefresh();
     }
 
-    /** Returns the highest published commit of {@code record}'s generation, as of the latest read of the coordinators. */
+    /** Returns the highest commit of {@code record}'s generation that the coordinators or a delegate have reported. */
     public LogPrefix getWitnessedCommit(ShardRecord record) {
-        LogPrefix commit = storedCommits.getCommit(record.shard());
+        LogPrefix commit =
+                storedCommits.getCommit(record.shard()).selectLater(delegatedCommits.getCommit(record.shard()));
         return commit.position().epoch() < record.recoveryEpoch() ? LogPrefix.EMPTY : commit;
     }
 
@@ -163,6 +167,20 @@ public final class Witness {
         return storedDelegations.values().stream()
                 .flatMap(delegations -> delegations.findDelegation(record.shard()).stream())
                 .filter(delegation -> delegation.epoch() >= record.recoveryEpoch())
+                .toList();
+    }
+
+    /** Learns a delegate's answer to a fence. */
+    public void learnDelegatedCommit(String delegateId, long firstIncarnation, int shard, LogPrefix commit) {
+        firstIncarnationsByDelegate.merge(delegateId, firstIncarnation, Math::max);
+        delegatedCommits.addCommit(shard, commit);
+    }
+
+    /** Returns the delegates of {@code delegation} that are not known to have lost their disk since. */
+    public List<String> listIntactDelegates(Delegation delegation) {
+        return delegation.listDelegateIds().stream()
+                .filter(nodeId ->
+                        delegation.isWitnessedBy(nodeId, firstIncarnationsByDelegate.getOrDefault(nodeId, 0L)))
                 .toList();
     }
 

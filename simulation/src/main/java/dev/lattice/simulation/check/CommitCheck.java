@@ -48,6 +48,7 @@ public final class CommitCheck {
     private final Map<ShardEpoch, LogEntry> epochStarts = new HashMap<>();
     private final Set<ShardEpoch> servedEpochs = new HashSet<>();
     private final Map<Integer, Long> highestServedEpochs = new HashMap<>();
+    private final Map<Integer, LogPosition> delegatedCommits = new HashMap<>();
     private final Map<EntryKey, SyncedEntry> syncedEntries = new HashMap<>();
     private final Map<String, List<ReplicaCheck>> replicaChecks = new HashMap<>();
 
@@ -168,6 +169,25 @@ public final class CommitCheck {
         if (epochStarts.putIfAbsent(new ShardEpoch(shard, entry.epoch()), entry) == null) {
             checkFenceQuorum(shard, entry.epoch());
         }
+    }
+
+    /** Records that a delegate has fsynced {@code position}, and checks that a quorum had fsynced its entry before. */
+    public void recordDelegatedCommit(int shard, LogPosition position) {
+        if (position.isAfter(delegatedCommits.getOrDefault(shard, LogPosition.START))) {
+            SyncedEntry synced = syncedEntries.get(new EntryKey(shard, position.epoch(), position.index()));
+            if (synced == null || synced.nodeIds().size() < MIN_COPY_COUNT) {
+                throw new AssertionError(
+                        "A delegate of shard=%d stores %s, which no quorum has".formatted(shard, position));
+            }
+            delegatedCommits.put(shard, position);
+            context.countPath("log.delegate.commit-stored");
+        }
+    }
+
+    /** Records that the machine of {@code nodeId} has returned to a snapshot, with its crash marker. */
+    public void recordMachineRollback(String nodeId) {
+        delegatedCommits.forEach(
+                (shard, position) -> getReplicaChecks(nodeId).get(shard).recordRollback(position));
     }
 
     /** Records that an owner has committed an entry of its own epoch, which needs that epoch's quorum. */

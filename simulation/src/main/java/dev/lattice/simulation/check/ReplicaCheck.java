@@ -16,6 +16,7 @@ public final class ReplicaCheck {
     private LogPosition highestAcknowledged = LogPosition.START;
     private LogPosition highestCommitted = LogPosition.START;
     private LogPosition required = LogPosition.START;
+    private LogPosition delegatedAtRollback = LogPosition.START;
     private long highestPromise;
     private long acknowledgedPromise;
 
@@ -53,7 +54,7 @@ public final class ReplicaCheck {
         }
         if (state != null && state.isVerified()) {
             highestVerified = findLater(highestVerified, last);
-            if (required.isAfter(findLater(last, state.discardedPosition()))) {
+            if (required.isAfter(findLater(findLater(last, delegatedAtRollback), state.discardedPosition()))) {
                 throw new AssertionError("%s is verified at %s, but acknowledged %s".formatted(name, last, required));
             }
         }
@@ -65,6 +66,11 @@ public final class ReplicaCheck {
             throw new AssertionError("%s starts with promisedEpoch=%d, but promised epoch=%d"
                     .formatted(name, getPromisedEpoch(), acknowledgedPromise));
         }
+    }
+
+    /** Records a return to a snapshot. It need not be noticed if every takeover learns {@code delegatedCommit} instead. */
+    void recordRollback(LogPosition delegatedCommit) {
+        delegatedAtRollback = delegatedCommit;
     }
 
     /** Records that {@code position}, which this replica has fsynced, is committed. */

@@ -1,5 +1,6 @@
 package dev.lattice.simulation.cluster;
 
+import dev.lattice.log.storage.DelegateState;
 import dev.lattice.log.storage.DiskIdentity;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.JournalFormat;
@@ -100,6 +101,15 @@ final class ObservedJournal implements Journal, JournalFormat.Visitor {
                 && batch.previous().index() < previousLast.index()
                 && batch.entries().get(0).epoch() > previousLast.epoch()) {
             context.countPath("log.suffix-truncated");
+        }
+    }
+
+    @Override
+    public void visitDelegateState(int shard, DelegateState state) {
+        commitCheck.recordDelegatedCommit(shard, state.commit().position());
+        if (state.minEpoch() > 0) {
+            context.countPath(
+                    state.minNumber() == 0 ? "log.delegate.fenced-by-takeover" : "log.delegate.fenced-by-owner");
         }
     }
 

@@ -90,6 +90,7 @@ public final class SequencerHost extends Host {
             savedDisk.copyTo(disk);
             savedMarker.copyTo(crashMarker);
             program = savedProgram;
+            cluster.getCommitCheck().recordMachineRollback(getName());
             journal.setRolledBack(withProcess);
             restartAllowed = withProcess;
             startProcess.run();
