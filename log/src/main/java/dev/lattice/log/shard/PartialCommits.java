@@ -25,6 +25,7 @@ final class PartialCommits {
     private static final long DELEGATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     /** What an index counts. */
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
     enum Kind {
         ENTRIES(Voter::getMatchIndex, Voter::getCountedIndex),
         ROUNDS(Voter::getCountedRound, Voter::getCountedRound);
