@@ -2,17 +2,28 @@
 export { Delta, type Attributes, type DeltaLike, type Op } from "./delta/delta.js";
 export { repairLineFormats } from "./delta/line-format-repair.js";
 export {
+  type AttributeScope,
+  getAttributeScope,
   isLineAttribute,
   isValidAttribute,
   MAX_DOCUMENT_LENGTH,
   MAX_INSERTED_LENGTH,
   normalizeText,
+  OBJECT_CHARACTER,
 } from "./delta/schema.js";
 export { splitWords } from "./delta/words.js";
 export { getInsertedText } from "./document/rejection.js";
 export type { DocxConversion, DocxFile, DocxImport, Omission } from "./docx.js";
 export { LatticeError } from "./errors.js";
 export type * from "./history/types.js";
+export type { Block, Cell, Row, Table } from "./layout/blocks.js";
+export { createId, renewIds } from "./layout/ids.js";
+export type { Label } from "./layout/labels.js";
+export { Layout, MISSING_REFERENCE_TEXT } from "./layout/layout.js";
+export { type Line, splitLines } from "./layout/lines.js";
+export { createList, restartList } from "./layout/list-definition.js";
+export { insertFootnote, insertReference } from "./layout/object-edits.js";
+export * from "./layout/table-edits.js";
 export type * from "./storage/edit-store.js";
 export { IndexedDbStore } from "./storage/indexed-db-store.js";
 export type * from "./types.js";

@@ -1,6 +1,7 @@
 import { Delta, type Attributes, type Op } from "./delta.js";
 import { Edit, getOpLength, type RangeReader } from "./edit.js";
 import { readEditedRange } from "./edited-range.js";
+import { getAttributeScope } from "./schema.js";
 
 /**
  * Rewrites an edit that deletes the final newline, or inserts after it, to act before that newline. The resulting
@@ -21,7 +22,8 @@ export function preserveFinalNewline(edit: Edit, length: number, readBase: Range
   const rewritten = new Delta(ops.slice(0, consumerIndex));
   if (consumer.delete === undefined) {
     rewritten.retain(getOpLength(consumer) - 1, consumer.attributes);
-    rewritten.insert("\n", Delta.AttributeMap.compose(finalAttributes, consumer.attributes, false));
+    const copiedAttributes = Delta.AttributeMap.compose(finalAttributes, consumer.attributes, false);
+    rewritten.insert("\n", omitDocumentAttributes(copiedAttributes));
   } else {
     rewritten.delete(consumer.delete - 1);
   }
@@ -43,5 +45,15 @@ export function preserveFinalNewline(edit: Edit, length: number, readBase: Range
 }
 
 function getAttributeChanges(current: Attributes | undefined, expectedRun: Op | undefined): Attributes | undefined {
-  return Delta.AttributeMap.diff(current, expectedRun?.attributes);
+  const changes = Object.entries(Delta.AttributeMap.diff(current, expectedRun?.attributes) ?? {});
+  // Replacing the last line keeps what describes the whole document.
+  return toAttributes(changes.filter(([key, value]) => value !== null || getAttributeScope(key) !== "document"));
+}
+
+export function omitDocumentAttributes(attributes: Attributes | undefined): Attributes | undefined {
+  return toAttributes(Object.entries(attributes ?? {}).filter(([key]) => getAttributeScope(key) !== "document"));
+}
+
+function toAttributes(entries: [string, unknown][]): Attributes | undefined {
+  return entries.length === 0 ? undefined : Object.fromEntries(entries);
 }

@@ -12,10 +12,16 @@ export function encodeAttributes(attributes: Attributes): Uint8Array {
   return textEncoder.encode(pairs.join(""));
 }
 
+// An image's attributes have megabytes, and each keystroke beside it measures them.
+const byteCounts = new WeakMap<Attributes, number>();
+
+function countAttributeBytes(attributes: Attributes): number {
+  let byteCount = byteCounts.get(attributes);
+  if (byteCount === undefined) byteCounts.set(attributes, (byteCount = encodeAttributes(attributes).length));
+  return byteCount;
+}
+
 /** `ops` are the components of an edit, or runs. */
 export function countFormatBytes(ops: readonly Op[]): number {
-  return ops.reduce(
-    (total, op) => total + BYTES_PER_RUN + (op.attributes ? encodeAttributes(op.attributes).length : 0),
-    0,
-  );
+  return ops.reduce((total, op) => total + BYTES_PER_RUN + (op.attributes ? countAttributeBytes(op.attributes) : 0), 0);
 }

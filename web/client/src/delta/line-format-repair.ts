@@ -6,9 +6,11 @@ import { Edit, getOpLength, type RangeReader } from "./edit.js";
 import { readEditedRange } from "./edited-range.js";
 import { getHunks } from "./hunks.js";
 import { getRunText } from "./runs.js";
-import { isLineAttribute } from "./schema.js";
+import { getAttributeScope, isLineAttribute } from "./schema.js";
 
 const SCAN_LENGTH = 1024;
+/** These say where a line is, not how it looks, so they stay on their newline. */
+const STRUCTURE_KEYS = new Set(["cell", "merged", "removed", "cellWidth", "cellStyle", "note", "section"]);
 
 export interface Content {
   readonly length: number;
@@ -94,6 +96,7 @@ export function computeLineFormatRepair(edits: ConcurrentEdits, prefersLocal: bo
     const localWins =
       prefersLocal || (baseLine && remote.transformPosition(baseLine.newlineIndex, false) !== remoteLine!.newlineIndex);
     for (const key of new Set([line, remoteLine, localLine].flatMap((source) => Object.keys(source?.format ?? {})))) {
+      if (STRUCTURE_KEYS.has(key) || getAttributeScope(key) !== "line") continue;
       const isChangedIn = (side: Line | undefined) => side && (!baseLine || side.format[key] !== baseLine.format[key]);
       const takesLocal = isChangedIn(localLine) && (localWins || !isChangedIn(remoteLine));
       const value = (takesLocal ? localLine : remoteLine)!.format[key];

@@ -12,6 +12,16 @@ import * as schema from "./schema.js";
 /** An edit with at most this many components and a valid inserted length is within every other limit on edits. */
 export const SMALL_EDIT_OP_COUNT = 500;
 
+const MAX_PRINTED_VALUE_LENGTH = 100;
+const LINE_RULE = { invalidCharacter: /[^\n]/, description: "only to newlines" };
+const SCOPE_RULES: Record<schema.AttributeScope, typeof LINE_RULE | null> = {
+  inline: { invalidCharacter: /\n/, description: "only to text without newlines" },
+  line: LINE_RULE,
+  document: LINE_RULE,
+  object: { invalidCharacter: /[^\ufffc]/, description: "only to U+FFFC" },
+  any: null,
+};
+
 /**
  * Turns an untrusted delta into an edit that the server accepts for the given content.
  *
@@ -63,19 +73,24 @@ function validateInsert(text: string, attributes: Attributes | undefined, positi
 }
 
 function validateAttributes(attributes: Attributes, text: string, position: number, allowsNull: boolean): void {
-  for (const [key, value] of Object.entries(attributes)) {
-    const isValid = value === null && allowsNull ? schema.isKnownAttribute(key) : schema.isValidAttribute(key, value);
-    if (!isValid) {
+  const entries = Object.entries(attributes);
+  const valueCount = entries.filter(([, value]) => value !== null).length;
+  requireAtMost("schema_violation", "attributeCount", valueCount, schema.MAX_ATTRIBUTE_COUNT);
+  for (const [key, value] of entries) {
+    const scope = schema.getAttributeScope(key);
+    if (scope === undefined || !((value === null && allowsNull) || schema.isValidAttribute(key, value))) {
+      const printedValue = String(JSON.stringify(value)).slice(0, MAX_PRINTED_VALUE_LENGTH);
       throw new LatticeError(
         "schema_violation",
-        `The attribute ${key}=${JSON.stringify(value)} at index ${position} is not in the schema`,
+        `The attribute ${key}=${printedValue} at index ${position} is not in the schema`,
       );
     }
-    if (value === null) continue;
-    const isLineAttribute = schema.isLineAttribute(key);
-    if (isLineAttribute ? /[^\n]/.test(text) : text.includes("\n")) {
-      const scope = isLineAttribute ? "only to newlines" : "only to text without newlines";
-      throw new LatticeError("schema_violation", `The attribute ${key} at index ${position} applies ${scope}`);
+    const rule = SCOPE_RULES[scope];
+    if (value !== null && rule?.invalidCharacter.test(text)) {
+      throw new LatticeError(
+        "schema_violation",
+        `The attribute ${key} at index ${position} applies ${rule.description}`,
+      );
     }
   }
 }

@@ -25,7 +25,7 @@ class DocumentReleaseTest {
         var documentId = String.valueOf(GatewayFixture.DOCUMENT.toCharArray());
         var client = new FakeConnection(fixture.core, documentId, 0);
         client.sendToGateway(new ClientMessage.Open(
-                Schema.VERSION, fixture.createEditorToken("alice"), "client", 0, 0, new byte[0], true));
+                Schema.INITIAL_VERSION, fixture.createEditorToken("alice"), "client", 0, 0, new byte[0], true));
         fixture.runMillis(100);
         assertThat(client.received.getText()).isEqualTo("hello\n");
         client.disconnect();

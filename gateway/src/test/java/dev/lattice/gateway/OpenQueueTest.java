@@ -57,7 +57,8 @@ class OpenQueueTest {
             fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OVERLOADED, "busy", loadMillis));
             String token = fixture.createToken("user-" + index, documentId, Role.VIEWER, false, Duration.ofHours(1));
             new FakeConnection(fixture.core, documentId, 0)
-                    .sendToGateway(new ClientMessage.Open(Schema.VERSION, token, "client", 0, 0, new byte[0], true));
+                    .sendToGateway(
+                            new ClientMessage.Open(Schema.INITIAL_VERSION, token, "client", 0, 0, new byte[0], true));
         }
         fixture.runMillis(100);
         return fixture.startOpen(fixture.createEditorToken("late"));

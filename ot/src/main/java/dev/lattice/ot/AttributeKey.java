@@ -1,48 +1,100 @@
 package dev.lattice.ot;
 
+import static dev.lattice.ot.InvalidDeltaException.createSchemaViolation;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** The attribute allowlist of the schema, in ascending order of name. Mutually exclusive formats share one key. */
-enum AttributeKey {
-    ALIGN(true, "center", "right", "justify"),
-    BLOCK(true, "h1", "h2", "h3", "h4", "h5", "h6", "quote", "ordered", "bullet"),
-    BOLD(false, true),
-    INDENT(true, 1, 2, 3, 4, 5, 6, 7, 8),
-    ITALIC(false, true),
-    LINK(false),
-    SCRIPT(false, "sub", "super"),
-    STRIKE(false, true),
-    UNDERLINE(false, true);
-
-    static final List<AttributeKey> ALL = List.of(values());
-
+/**
+ * One row of schema.txt, the attribute allowlist.
+ *
+ * @param name ends in a colon if an ID follows it
+ * @param valueDescription completes the message for an invalid value
+ */
+record AttributeKey(
+        String name, int schemaVersion, AttributeScope scope, Predicate<Object> isValidValue, String valueDescription) {
     private static final int MAX_REPORTED_NAME_LENGTH = 32;
+    private static final String ID_EXPRESSION = "[\\w-]{1,32}";
+    private static final Pattern ID = Pattern.compile(ID_EXPRESSION);
+    private static final Map<String, AttributeKey> KEYS = loadKeys();
 
-    final String wireName = name().toLowerCase(Locale.ROOT);
-    final boolean isLineAttribute;
-
-    /** The schema version that introduced the key. */
-    final int schemaVersion = Schema.INITIAL_VERSION;
-
-    /** Empty for {@link #LINK}, whose values are not enumerable. */
-    @SuppressWarnings("ImmutableEnumChecker") // List.of of strings, integers and booleans.
-    final List<Object> allowedValues;
-
-    AttributeKey(boolean isLineAttribute, Object... allowedValues) {
-        this.isLineAttribute = isLineAttribute;
-        this.allowedValues = List.of(allowedValues);
-    }
-
+    /** @throws InvalidDeltaException if the schema does not have the key */
     static AttributeKey fromWireName(String wireName) {
-        for (AttributeKey key : ALL) {
-            if (key.wireName.equals(wireName)) {
-                return key;
-            }
+        int idIndex = wireName.indexOf(':') + 1;
+        AttributeKey key = KEYS.get(idIndex == 0 ? wireName : wireName.substring(0, idIndex));
+        if (key != null
+                && (idIndex == 0
+                        || ID.matcher(wireName)
+                                .region(idIndex, wireName.length())
+                                .matches())) {
+            return key;
         }
         String printableName = wireName.substring(0, Math.min(wireName.length(), MAX_REPORTED_NAME_LENGTH))
-                .replaceAll("[^\\w-]", "?");
-        throw InvalidDeltaException.createSchemaViolation(
-                "Attribute key=" + printableName + " is not in schema version " + Schema.VERSION);
+                .replaceAll("[^\\w:-]", "?");
+        throw createSchemaViolation("Attribute key=" + printableName + " is not in schema version " + Schema.VERSION);
+    }
+
+    /** @throws InvalidDeltaException if the schema does not allow {@code value} */
+    void validateValue(Object value) {
+        if (!isValidValue.test(value)) {
+            throw createSchemaViolation("The value of attribute key=" + name + " must be null or " + valueDescription);
+        }
+        if (value instanceof String text) {
+            Schema.requireWellFormed(text);
+        }
+    }
+
+    private static Map<String, AttributeKey> loadKeys() {
+        try (InputStream file = Objects.requireNonNull(AttributeKey.class.getResourceAsStream("schema.txt"))) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(row -> !row.isBlank() && !row.startsWith("#"))
+                    .map(row -> parseRow(List.of(row.split(" +", -1))))
+                    .collect(Collectors.toMap(AttributeKey::name, key -> key));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static AttributeKey parseRow(List<String> columns) {
+        String name = columns.get(0);
+        int version = Integer.parseInt(columns.get(1));
+        AttributeScope scope = AttributeScope.fromWireName(columns.get(2));
+        List<String> arguments = columns.subList(4, columns.size());
+        return switch (columns.get(3)) {
+            case "flag" -> new AttributeKey(name, version, scope, Boolean.TRUE::equals, "true");
+            case "enum" -> new AttributeKey(name, version, scope, arguments::contains, "one of " + arguments);
+            case "integer" -> {
+                int min = Integer.parseInt(arguments.get(0));
+                int max = Integer.parseInt(arguments.get(1));
+                yield new AttributeKey(
+                        name,
+                        version,
+                        scope,
+                        value -> value instanceof Integer number && number >= min && number <= max,
+                        "an integer from " + min + " to " + max);
+            }
+            case "text" -> {
+                int maxLength = Integer.parseInt(arguments.get(0));
+                Pattern pattern = Pattern.compile(arguments.get(1).replace("ID", ID_EXPRESSION));
+                yield new AttributeKey(
+                        name,
+                        version,
+                        scope,
+                        value -> value instanceof String text
+                                && text.length() <= maxLength
+                                && pattern.matcher(text).matches(),
+                        "a string of up to " + maxLength + " characters that matches " + pattern);
+            }
+            default -> throw new IllegalStateException("schema.txt has the unknown value type=" + columns.get(3));
+        };
     }
 }

@@ -1,9 +1,12 @@
 package dev.lattice.ot;
 
+import dev.lattice.ot.InvalidDeltaException.Reason;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,54 +15,58 @@ import org.jspecify.annotations.Nullable;
  * <p>Instances are interned in a fixed-size cache, so equal sets are usually, but not always, one object.
  */
 public final class Attributes {
-    private static final int BITS_PER_KEY = 4;
-    private static final long KEY_MASK = (1 << BITS_PER_KEY) - 1;
-    private static final int CODE_ABSENT = 0;
-    private static final int CODE_NULL = 1;
-    private static final int CODE_FIRST_VALUE = 2;
     private static final int CACHE_INDEX_BITS = 12;
 
-    // Unsynchronized: all fields of an instance are final, and a lost update only costs an allocation.
+    /** The cache would keep a larger set, such as an image's, after its document has left the memory. */
+    private static final int MAX_CACHED_FORMAT_BYTES = 4096;
+
+    // Unsynchronized: all fields of an instance are final or recomputed, and a lost update only costs an allocation.
     private static final Attributes[] CACHE = new Attributes[1 << CACHE_INDEX_BITS];
 
-    public static final Attributes NONE = new Attributes(0, null);
+    public static final Attributes NONE = new Attributes(new Entry[0], 0);
 
-    /** One code for each {@link AttributeKey}. */
-    private final long codes;
+    /** @param byteCount of {@code name=value;} in UTF-8 */
+    private record Entry(
+            String name, AttributeKey key, @Nullable Object value, int byteCount, int hash) {
+        static Entry create(String name, AttributeKey key, @Nullable Object value) {
+            int byteCount = name.length() + countUtf8Bytes(String.valueOf(value)) + 2;
+            return new Entry(name, key, value, byteCount, name.hashCode() * 31 + Objects.hashCode(value));
+        }
 
-    private final @Nullable String link;
-    private final int checksum;
+        boolean matches(Entry other) {
+            return hash == other.hash && name.equals(other.name) && Objects.equals(value, other.value);
+        }
+    }
+
+    /** In ascending order of name. */
+    private final Entry[] entries;
+
+    private final int hash;
     private final int formatBytes;
     private final int schemaVersion;
+    private final int allowedKinds;
     private final boolean hasNullValue;
-    private final boolean setsLineAttribute;
-    private final boolean setsInlineAttribute;
 
-    private Attributes(long codes, @Nullable String link) {
-        this.codes = codes;
-        this.link = link;
-        var text = new StringBuilder();
-        boolean foundNull = false;
-        boolean foundLine = false;
-        boolean foundInline = false;
+    /** 0 until it is first used, because most sets are only steps in the decoding of a larger one. */
+    private int checksum;
+
+    private Attributes(Entry[] entries, int hash) {
+        this.entries = entries;
+        this.hash = hash;
+        int byteCount = Schema.FORMAT_BYTES_PER_RUN;
         int version = Schema.INITIAL_VERSION;
-        for (AttributeKey key : AttributeKey.ALL) {
-            int code = getCode(codes, key);
-            if (code != CODE_ABSENT) {
-                text.append(key.wireName).append('=').append(getValue(key)).append(';');
-                foundNull |= code == CODE_NULL;
-                version = Math.max(version, key.schemaVersion);
-                foundLine |= code != CODE_NULL && key.isLineAttribute;
-                foundInline |= code != CODE_NULL && !key.isLineAttribute;
-            }
+        int kinds = CharacterKinds.ALL;
+        boolean foundNull = false;
+        for (Entry entry : entries) {
+            byteCount += entry.byteCount;
+            version = Math.max(version, entry.key.schemaVersion());
+            foundNull |= entry.value == null;
+            kinds &= entry.value == null ? CharacterKinds.ALL : entry.key.scope().allowedKinds;
         }
-        byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
-        checksum = bytes.length == 0 ? 0 : Checksums.computeFnv1a(bytes);
-        formatBytes = Schema.FORMAT_BYTES_PER_RUN + bytes.length;
+        formatBytes = byteCount;
         schemaVersion = version;
+        allowedKinds = kinds;
         hasNullValue = foundNull;
-        setsLineAttribute = foundLine;
-        setsInlineAttribute = foundInline;
     }
 
     /** Returns a set of one attribute. See {@link #with}. */
@@ -74,48 +81,64 @@ public final class Attributes {
      */
     public Attributes with(String key, @Nullable Object value) {
         AttributeKey schemaKey = AttributeKey.fromWireName(key);
-        if (value == null) {
-            return intern(setCode(codes, schemaKey, CODE_NULL), link);
+        if (value != null) {
+            schemaKey.validateValue(value);
         }
-        if (schemaKey == AttributeKey.LINK) {
-            return intern(setCode(codes, schemaKey, CODE_FIRST_VALUE), Schema.validateLink(value));
-        }
-        int valueIndex = schemaKey.allowedValues.indexOf(value);
-        if (valueIndex < 0) {
-            throw InvalidDeltaException.createSchemaViolation(
-                    "The value of attribute key=" + key + " must be null or one of " + schemaKey.allowedValues);
-        }
-        return intern(setCode(codes, schemaKey, CODE_FIRST_VALUE + valueIndex), link);
+        Attributes result = merge(new Entry[] {Entry.create(key, schemaKey, value)}, true);
+        Schema.requireAtMost(
+                Reason.SCHEMA_VIOLATION, "attributeCount", result.entries.length, Schema.MAX_COMPONENT_ATTRIBUTE_COUNT);
+        return result;
+    }
+
+    /** Returns this set without {@code key}. */
+    public Attributes without(String key) {
+        return findEntry(key) == null ? this : compose(of(key, null), false);
     }
 
     public boolean isEmpty() {
-        return codes == 0;
+        return entries.length == 0;
+    }
+
+    /** Returns the value of {@code key}, or null if it is absent or null. */
+    public @Nullable Object getValue(String key) {
+        Entry entry = findEntry(key);
+        return entry == null ? null : entry.value;
+    }
+
+    /** Returns the value of {@code key}, or the empty string. */
+    public String getString(String key) {
+        return getValue(key) instanceof String text ? text : "";
+    }
+
+    public int getInteger(String key, int defaultValue) {
+        return getValue(key) instanceof Integer number ? number : defaultValue;
+    }
+
+    public boolean hasValue(String key) {
+        return getValue(key) != null;
+    }
+
+    /** Visits the attributes in ascending key order. */
+    public void forEach(BiConsumer<String, @Nullable Object> visitor) {
+        for (Entry entry : entries) {
+            visitor.accept(entry.name, entry.value);
+        }
+    }
+
+    public int size() {
+        return entries.length;
     }
 
     /** Returns a new map in ascending key order. */
     public SortedMap<String, @Nullable Object> toMap() {
         var map = new TreeMap<String, @Nullable Object>();
-        for (AttributeKey key : AttributeKey.ALL) {
-            if (getCode(codes, key) != CODE_ABSENT) {
-                map.put(key.wireName, getValue(key));
-            }
-        }
+        forEach(map::put);
         return map;
     }
 
     /** Applies {@code later} on top of this set. Without {@code keepNull}, its null values remove their keys. */
     Attributes compose(Attributes later, boolean keepNull) {
-        if (later.isEmpty()) {
-            return this;
-        }
-        long result = codes;
-        for (AttributeKey key : AttributeKey.ALL) {
-            int code = getCode(later.codes, key);
-            if (code != CODE_ABSENT) {
-                result = setCode(result, key, code == CODE_NULL && !keepNull ? CODE_ABSENT : code);
-            }
-        }
-        return intern(result, later.link != null ? later.link : link);
+        return later.isEmpty() ? this : merge(later.entries, keepNull);
     }
 
     /** Returns this set without the keys of {@code other}. */
@@ -123,35 +146,35 @@ public final class Attributes {
         if (isEmpty() || other.isEmpty()) {
             return this;
         }
-        long result = codes;
-        for (AttributeKey key : AttributeKey.ALL) {
-            if (getCode(other.codes, key) != CODE_ABSENT) {
-                result = setCode(result, key, CODE_ABSENT);
+        var result = new Entry[entries.length];
+        int count = 0;
+        for (Entry entry : entries) {
+            if (other.findEntry(entry.name) == null) {
+                result[count++] = entry;
             }
         }
-        return intern(result, link);
+        return intern(result, count);
     }
 
     /** Returns the change that restores {@code base} after this change was applied to it. */
     Attributes invert(Attributes base) {
-        long result = 0;
-        for (AttributeKey key : AttributeKey.ALL) {
-            if (getCode(codes, key) == CODE_ABSENT) {
-                continue;
-            }
-            int baseCode = getCode(base.codes, key);
-            if (baseCode == CODE_ABSENT) {
-                result = setCode(result, key, CODE_NULL);
-            } else if (!Objects.equals(getValue(key), base.getValue(key))) {
-                result = setCode(result, key, baseCode);
+        var result = new Entry[entries.length];
+        int count = 0;
+        for (Entry entry : entries) {
+            Entry baseEntry = base.findEntry(entry.name);
+            if (baseEntry == null) {
+                result[count++] = Entry.create(entry.name, entry.key, null);
+            } else if (!entry.matches(baseEntry)) {
+                result[count++] = baseEntry;
             }
         }
-        return intern(result, base.link);
+        return intern(result, count);
     }
 
     /** Returns the term that each code unit with these attributes adds to the document checksum. */
     int getChecksum() {
-        return checksum;
+        int result = checksum;
+        return result != 0 || entries.length == 0 ? result : computeChecksum();
     }
 
     /** Returns the lowest schema version that has all these keys. */
@@ -168,32 +191,19 @@ public final class Attributes {
         return hasNullValue;
     }
 
-    boolean setsLineAttribute() {
-        return setsLineAttribute;
-    }
-
-    /** Returns whether it sets or removes a line attribute. */
-    boolean hasLineAttribute() {
-        for (AttributeKey key : AttributeKey.ALL) {
-            if (key.isLineAttribute && getCode(codes, key) != CODE_ABSENT) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    boolean setsInlineAttribute() {
-        return setsInlineAttribute;
+    /** Returns the {@link CharacterKinds} on which all values other than null are valid. */
+    int getAllowedKinds() {
+        return allowedKinds;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return this == other || (other instanceof Attributes that && that.matches(codes, link));
+        return this == other || (other instanceof Attributes that && that.matches(entries, entries.length, hash));
     }
 
     @Override
     public int hashCode() {
-        return computeHash(codes, link);
+        return hash;
     }
 
     @Override
@@ -201,43 +211,82 @@ public final class Attributes {
         return toMap().toString();
     }
 
-    private boolean matches(long otherCodes, @Nullable String otherLink) {
-        return codes == otherCodes && Objects.equals(link, otherLink);
+    private int computeChecksum() {
+        var text = new StringBuilder();
+        forEach((key, value) -> text.append(key).append('=').append(value).append(';'));
+        int result = Checksums.computeFnv1a(text.toString().getBytes(StandardCharsets.UTF_8));
+        checksum = result;
+        return result;
     }
 
-    private @Nullable Object getValue(AttributeKey key) {
-        int code = getCode(codes, key);
-        if (code < CODE_FIRST_VALUE) {
-            return null;
+    private boolean matches(Entry[] otherEntries, int count, int otherHash) {
+        if (hash != otherHash || entries.length != count) {
+            return false;
         }
-        return key == AttributeKey.LINK ? link : key.allowedValues.get(code - CODE_FIRST_VALUE);
+        for (int index = 0; index < count; index++) {
+            if (!entries[index].matches(otherEntries[index])) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** Ignores {@code candidateLink} unless {@code codes} has a link value. */
-    private static Attributes intern(long codes, @Nullable String candidateLink) {
-        if (codes == 0) {
+    private @Nullable Entry findEntry(String name) {
+        for (Entry entry : entries) {
+            if (entry.name.equals(name)) {
+                return entry;
+            }
+        }
+        return null;
+    }
+
+    private Attributes merge(Entry[] laterEntries, boolean keepNull) {
+        var result = new Entry[entries.length + laterEntries.length];
+        int count = 0;
+        int index = 0;
+        for (Entry later : laterEntries) {
+            for (; index < entries.length && entries[index].name.compareTo(later.name) <= 0; index++) {
+                if (!entries[index].name.equals(later.name)) {
+                    result[count++] = entries[index];
+                }
+            }
+            if (keepNull || later.value != null) {
+                result[count++] = later;
+            }
+        }
+        System.arraycopy(entries, index, result, count, entries.length - index);
+        return intern(result, count + entries.length - index);
+    }
+
+    /** Returns the set of the first {@code count} of {@code sortedEntries}. */
+    private static Attributes intern(Entry[] sortedEntries, int count) {
+        if (count == 0) {
             return NONE;
         }
-        String link = getCode(codes, AttributeKey.LINK) == CODE_FIRST_VALUE ? candidateLink : null;
-        int index = computeHash(codes, link) >>> (Integer.SIZE - CACHE_INDEX_BITS);
-        Attributes attributes = CACHE[index];
-        if (attributes == null || !attributes.matches(codes, link)) {
-            attributes = new Attributes(codes, link);
-            CACHE[index] = attributes;
+        int hash = 0;
+        for (int index = 0; index < count; index++) {
+            hash = (hash + sortedEntries[index].hash) * 0x9E3779B9;
+        }
+        int cacheIndex = hash >>> (Integer.SIZE - CACHE_INDEX_BITS);
+        Attributes attributes = CACHE[cacheIndex];
+        if (attributes == null || !attributes.matches(sortedEntries, count, hash)) {
+            attributes = new Attributes(Arrays.copyOf(sortedEntries, count), hash);
+            if (attributes.formatBytes <= MAX_CACHED_FORMAT_BYTES) {
+                CACHE[cacheIndex] = attributes;
+            }
         }
         return attributes;
     }
 
-    private static int computeHash(long codes, @Nullable String link) {
-        return (int) (((codes + Objects.hashCode(link)) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
-    }
-
-    private static int getCode(long codes, AttributeKey key) {
-        return (int) ((codes >>> (key.ordinal() * BITS_PER_KEY)) & KEY_MASK);
-    }
-
-    private static long setCode(long codes, AttributeKey key, int code) {
-        int shift = key.ordinal() * BITS_PER_KEY;
-        return (codes & ~(KEY_MASK << shift)) | ((long) code << shift);
+    /** {@code text} must be well-formed. */
+    private static int countUtf8Bytes(String text) {
+        int byteCount = text.length();
+        for (int index = 0; index < text.length(); index++) {
+            char unit = text.charAt(index);
+            if (unit >= 0x80) {
+                byteCount += unit < 0x800 || Character.isSurrogate(unit) ? 1 : 2;
+            }
+        }
+        return byteCount;
     }
 }

@@ -62,6 +62,7 @@ public final class ContentScanner implements Utf8RunVisitor {
         int result = checksum;
         int unitCount = end - start;
         int newlineCount = 0;
+        int objectCount = 0;
         int index = start;
         while (index < end) {
             // Bytes are signed, so the differences are non-negative exactly for printable ASCII.
@@ -86,6 +87,7 @@ public final class ContentScanner implements Utf8RunVisitor {
             if (codePoint < 0) {
                 byteCount = Integer.numberOfLeadingZeros(~codePoint << 24);
                 codePoint = decodeCodePoint(utf8, index, byteCount, end);
+                objectCount += codePoint == Schema.OBJECT_CHARACTER ? 1 : 0;
             } else if (codePoint == '\n') {
                 newlineCount++;
             } else if (codePoint != '\t') {
@@ -99,7 +101,11 @@ public final class ContentScanner implements Utf8RunVisitor {
             }
             result = Checksums.appendUnit(result, codePoint, attributeTerm);
         }
-        Schema.validateScope(newlineCount > 0, newlineCount < unitCount, attributes);
+        Schema.validateScope(
+                (newlineCount > 0 ? CharacterKinds.NEWLINE : 0)
+                        | (objectCount > 0 ? CharacterKinds.OBJECT : 0)
+                        | (newlineCount + objectCount < unitCount ? CharacterKinds.TEXT : 0),
+                attributes);
         checksum = result;
         length += unitCount;
         endsInNewline = utf8[end - 1] == '\n';

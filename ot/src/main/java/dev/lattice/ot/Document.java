@@ -199,10 +199,12 @@ public final class Document {
             }
             Attributes change = component.attributes();
             if (!change.isEmpty()) {
-                root.visitRuns(
-                        index,
-                        index + component.length(),
-                        (text, start, end, attributes) -> Schema.validateScope(text, start, end, change));
+                root.visitRuns(index, index + component.length(), (text, start, end, attributes) -> {
+                    Schema.validateScope(text, start, end, change);
+                    if (attributes.size() + change.size() > Schema.MAX_ATTRIBUTE_COUNT) {
+                        Schema.validateAttributeCount(attributes.compose(change, false));
+                    }
+                });
             }
             index += component.length();
             if (index < root.length && Character.isLowSurrogate(root.getCharAt(index))) {

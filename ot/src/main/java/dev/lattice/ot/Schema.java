@@ -16,7 +16,10 @@ public final class Schema {
     public static final int INITIAL_VERSION = 1;
 
     /** The highest version that this release understands. */
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
+
+    /** Stands for a cross-reference, the mark of a note, an image or a break, if it has such an attribute. */
+    public static final char OBJECT_CHARACTER = '\uFFFC';
 
     /** In UTF-16 code units, as are all lengths. */
     public static final int MAX_DOCUMENT_LENGTH = 16_000_000;
@@ -24,6 +27,12 @@ public final class Schema {
     public static final int MAX_EDIT_INSERTED_LENGTH = 4_000_000;
     public static final int MAX_EDIT_COMPONENT_COUNT = 200_000;
     public static final int MAX_LINK_LENGTH = 2048;
+
+    /** Of one character. Only keys with IDs can reach it. */
+    public static final int MAX_ATTRIBUTE_COUNT = 64;
+
+    /** Of one component, which may remove all attributes of a character and set others. */
+    static final int MAX_COMPONENT_ATTRIBUTE_COUNT = 4 * MAX_ATTRIBUTE_COUNT;
 
     /**
      * Bounds the memory and the encoded size of formatting, in a document and in an edit. Each run of equal attributes
@@ -113,40 +122,44 @@ public final class Schema {
 
     /** Checks that {@code attributes} may be set on the range of {@code text}. Removing a key is valid anywhere. */
     static void validateScope(String text, int start, int end, Attributes attributes) {
-        boolean hasNewline = false;
-        if (attributes.setsInlineAttribute()) {
+        int allowedKinds = attributes.getAllowedKinds();
+        if (allowedKinds == AttributeScope.INLINE.allowedKinds) {
             int newlineIndex = text.indexOf('\n', start);
-            hasNewline = newlineIndex >= 0 && newlineIndex < end;
-        }
-        boolean hasOtherText = false;
-        for (int index = start; attributes.setsLineAttribute() && !hasOtherText && index < end; index++) {
-            hasOtherText = text.charAt(index) != '\n';
-        }
-        validateScope(hasNewline, hasOtherText, attributes);
-    }
-
-    static void validateScope(boolean hasNewline, boolean hasOtherText, Attributes attributes) {
-        if (hasNewline && attributes.setsInlineAttribute()) {
-            throw createSchemaViolation("An inline attribute of keys=%s applies to a newline"
-                    .formatted(attributes.toMap().keySet()));
-        }
-        if (hasOtherText && attributes.setsLineAttribute()) {
-            throw createSchemaViolation("A line attribute of keys=%s applies to text other than a newline"
-                    .formatted(attributes.toMap().keySet()));
+            validateScope(newlineIndex >= 0 && newlineIndex < end ? CharacterKinds.NEWLINE : 0, attributes);
+        } else if (allowedKinds != CharacterKinds.ALL) {
+            for (int index = start; index < end; index++) {
+                validateScope(CharacterKinds.getKind(text.charAt(index)), attributes);
+            }
         }
     }
 
-    static String validateLink(Object value) {
-        if (!(value instanceof String link)
-                || !(link.startsWith("https:") || link.startsWith("http:") || link.startsWith("mailto:"))) {
-            throw createSchemaViolation("Attribute key=link must be a URL that starts with http:, https: or mailto:");
+    /** Checks that {@code attributes} may be set on each of the {@link CharacterKinds} in {@code kinds}. */
+    static void validateScope(int kinds, Attributes attributes) {
+        int invalidKinds = kinds & ~attributes.getAllowedKinds();
+        if (invalidKinds != 0) {
+            String violation = (invalidKinds & CharacterKinds.NEWLINE) != 0
+                    ? "an inline attribute applies to a newline"
+                    : "a line attribute applies to text other than a newline, or an object attribute to text other than U+FFFC";
+            throw createSchemaViolation("In keys=" + attributes.toMap().keySet() + ", " + violation);
         }
-        requireAtMost(Reason.SCHEMA_VIOLATION, "linkLength", link.length(), MAX_LINK_LENGTH);
-        if (link.chars().anyMatch(unit -> unit < ' ')) {
-            throw createSchemaViolation("Attribute key=link contains a control character");
+    }
+
+    /** Checks the attributes that a character has after an edit. */
+    static void validateAttributeCount(Attributes attributes) {
+        requireAtMost(Reason.SCHEMA_VIOLATION, "attributeCount", attributes.size(), MAX_ATTRIBUTE_COUNT);
+    }
+
+    /**
+     * Checks that the cluster's feature level allows content of {@code schemaVersion}.
+     *
+     * @throws InvalidDeltaException on a violation
+     */
+    public static void validateVersion(int schemaVersion, int maxSchemaVersion) {
+        if (schemaVersion > maxSchemaVersion) {
+            throw createSchemaViolation(
+                    "The content needs schemaVersion=%d, but the cluster's feature level allows only %d; raise the level"
+                            .formatted(schemaVersion, maxSchemaVersion));
         }
-        requireWellFormed(link);
-        return link;
     }
 
     /** Rejects a lone surrogate, which UTF-8 cannot represent. */
@@ -201,6 +214,7 @@ public final class Schema {
         if (attributes.hasNullValue()) {
             throw createSchemaViolation("A null attribute value is valid only on a retain, not on an insert");
         }
+        validateAttributeCount(attributes);
     }
 
     static void validateInsert(Component insert) {

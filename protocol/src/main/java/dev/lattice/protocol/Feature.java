@@ -1,5 +1,7 @@
 package dev.lattice.protocol;
 
+import dev.lattice.ot.Schema;
+
 /** A message, field or record that older nodes or clients would misread, and the {@link FeatureLevel} that enables it. */
 public enum Feature {
     /** The continuation flag of a submitted edit. */
@@ -25,12 +27,19 @@ public enum Feature {
     /** An owner lets other sequencers witness the commits that a replica lacks. */
     DELEGATED_WITNESSES(5),
     /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */
-    DECLARATIONS(5);
+    DECLARATIONS(5),
+    /** The attributes of schema version 2: list definitions, cross-references, tables, notes, images and Word styles. */
+    SCHEMA_2(5);
 
     private final int level;
 
     Feature(int level) {
         this.level = level;
+    }
+
+    /** Returns the highest schema version that documents may use at {@code featureLevel}. */
+    public static int getMaxSchemaVersion(int featureLevel) {
+        return SCHEMA_2.isEnabledAt(featureLevel) ? Schema.VERSION : Schema.INITIAL_VERSION;
     }
 
     public boolean isEnabledAt(int featureLevel) {

@@ -385,7 +385,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 resumeToken,
                 snapshot != null,
                 featureLevel,
-                Math.min(maxSchemaVersion, Schema.VERSION),
+                Math.min(
+                        maxSchemaVersion,
+                        Feature.getMaxSchemaVersion(context.clusterLevel().getLevel())),
                 snapshot == null ? 0 : snapshot.getResumeOffset(request.partialDownload()));
         reader = new StreamReader(context, liveStream, this, connection);
         liveStream.addReader(reader);

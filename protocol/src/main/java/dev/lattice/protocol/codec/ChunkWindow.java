@@ -1,11 +1,12 @@
 package dev.lattice.protocol.codec;
 
 import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Schema;
 
 /** Reads an encoded delta in a {@link ByteSource} through a contiguous copy of the bytes around the current offset. */
 final class ChunkWindow {
 
-    /** Holds a header, a piece and its attributes. */
+    /** Holds a header, a piece and most attribute lists. */
     private static final int MIN_WINDOW_BYTES = 4 * Utf8Pieces.MAX_PIECE_BYTES;
 
     private final ByteSource bytes;
@@ -45,8 +46,27 @@ final class ChunkWindow {
 
     /** Like {@link #getReader}, at {@code offset}. */
     ByteReader moveTo(int offset) {
-        if (offset < bufferStart || bufferEnd - offset < Math.min(MIN_WINDOW_BYTES, endOffset - offset)) {
-            reader = new ByteReader(bytes.copyRange(offset, 4 * MIN_WINDOW_BYTES));
+        return moveTo(offset, MIN_WINDOW_BYTES);
+    }
+
+    /** Returns a reader that holds the whole attribute list at the current offset, if {@code header} announces one. */
+    ByteReader openAttributes(long header) {
+        if (!DeltaCodec.hasAttributes(header) || bufferEnd == endOffset) {
+            return reader;
+        }
+        int start = getOffset();
+        for (int count = getReader().readVarint32(); count > 0; count--) {
+            int valueBytes = DeltaCodec.skipAttributeHeader(getReader());
+            moveTo(getOffset() + Math.min(valueBytes, getRemainingBytes()));
+        }
+        int byteCount = getOffset() - start;
+        Schema.requireContentLimits(0, byteCount);
+        return moveTo(start, byteCount);
+    }
+
+    private ByteReader moveTo(int offset, int minByteCount) {
+        if (offset < bufferStart || bufferEnd - offset < Math.min(minByteCount, endOffset - offset)) {
+            reader = new ByteReader(bytes.copyRange(offset, Math.max(minByteCount, 4 * MIN_WINDOW_BYTES)));
             bufferStart = offset;
             bufferEnd = offset + reader.getRemainingBytes();
         } else if (offset != getOffset()) {
@@ -74,7 +94,8 @@ final class ChunkWindow {
                         "Truncated data: byteCount=" + byteCount + " exceeds remainingBytes=" + getRemainingBytes());
             }
             textEnd = textOffset + byteCount;
-            attributes = DeltaCodec.readAttributes(moveTo(textEnd), header);
+            moveTo(textEnd);
+            attributes = DeltaCodec.readAttributes(openAttributes(header), header);
             componentEnd = getOffset();
         }
 

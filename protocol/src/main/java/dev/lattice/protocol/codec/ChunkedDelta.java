@@ -41,7 +41,7 @@ public record ChunkedDelta(ByteChunks bytes) implements Iterable<Component> {
                 ByteReader reader = window.getReader();
                 long header = reader.readVarint();
                 if (DeltaCodec.getTextBytes(header) <= Utf8Pieces.MAX_PIECE_BYTES) {
-                    return DeltaCodec.readComponent(reader, header);
+                    return DeltaCodec.readComponent(reader, header, window);
                 }
                 insert = window.openInsert(header);
             }

@@ -85,8 +85,9 @@ public final class ContentCodec {
             return insert.attributes;
         }
         int start = reader.skipBytes(byteCount);
-        Attributes attributes =
-                DeltaCodec.hasAttributes(header) ? attributeReader.readAttributes(reader, header) : Attributes.NONE;
+        Attributes attributes = DeltaCodec.hasAttributes(header)
+                ? attributeReader.readAttributes(window.openAttributes(header), header)
+                : Attributes.NONE;
         visitor.visitRun(reader.getBuffer(), start, start + byteCount, attributes);
         return attributes;
     }

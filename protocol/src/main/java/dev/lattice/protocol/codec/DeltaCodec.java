@@ -10,7 +10,6 @@ import dev.lattice.protocol.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +101,11 @@ public final class DeltaCodec {
     }
 
     static ByteWriter writeAttributes(ByteWriter writer, Attributes attributes) {
-        return attributes.isEmpty()
-                ? writer
-                : writer.writeList(attributes.toMap().entrySet(), DeltaCodec::writeAttribute);
+        if (!attributes.isEmpty()) {
+            writer.writeVarint(attributes.size());
+            attributes.forEach((key, value) -> writeAttribute(writer, key, value));
+        }
+        return writer;
     }
 
     private static ByteWriter writeHeader(ByteWriter writer, int kind, int length, Attributes attributes) {
@@ -182,10 +183,11 @@ public final class DeltaCodec {
     }
 
     private static Component readComponent(ByteReader reader) {
-        return readComponent(reader, reader.readVarint());
+        return readComponent(reader, reader.readVarint(), null);
     }
 
-    static Component readComponent(ByteReader reader, long header) {
+    /** @param window the source of {@code reader}, or null if that holds the whole delta */
+    static Component readComponent(ByteReader reader, long header, @Nullable ChunkWindow window) {
         int length = getLength(header);
         Component.Kind kind = switch ((int) (header & KIND_MASK)) {
             case KIND_RETAIN -> Component.Kind.RETAIN;
@@ -198,7 +200,8 @@ public final class DeltaCodec {
             text = readText(reader, length);
             length = text.length();
         }
-        return new Component(kind, length, text, readAttributes(reader, header));
+        return new Component(
+                kind, length, text, readAttributes(window == null ? reader : window.openAttributes(header), header));
     }
 
     private static String readText(ByteReader reader, int byteCount) {
@@ -229,6 +232,14 @@ public final class DeltaCodec {
         return attributes;
     }
 
+    /** Skips one attribute, except for the bytes of a string value, and returns their count. */
+    static int skipAttributeHeader(ByteReader reader) {
+        reader.skipBytes(reader.readVarint32());
+        int tag = reader.readByte();
+        int number = tag == TAG_STRING || tag == TAG_INTEGER ? reader.readVarint32() : 0;
+        return tag == TAG_STRING ? number : 0;
+    }
+
     private static @Nullable Object readAttributeValue(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
@@ -240,9 +251,8 @@ public final class DeltaCodec {
         };
     }
 
-    private static void writeAttribute(ByteWriter writer, Map.Entry<String, @Nullable Object> attribute) {
-        writer.writeString(attribute.getKey());
-        Object value = attribute.getValue();
+    private static void writeAttribute(ByteWriter writer, String key, @Nullable Object value) {
+        writer.writeString(key);
         if (value instanceof String text) {
             writer.writeByte(TAG_STRING).writeString(text);
         } else if (value instanceof Integer number) {

@@ -16,7 +16,6 @@ import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.InvalidDeltaException;
-import dev.lattice.ot.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -163,7 +162,7 @@ public final class DeltaJson {
 
     private static String readText(JsonParser parser) throws IOException {
         if (parser.hasToken(JsonToken.START_OBJECT)) {
-            throw createSchemaViolation("Schema version " + Schema.VERSION + " has no embeds");
+            throw createSchemaViolation("The schema has no embeds: an object is U+FFFC with attributes");
         }
         if (!parser.hasToken(JsonToken.VALUE_STRING)) {
             throw createInvalidDelta("Field \"insert\" must be a string");

@@ -49,7 +49,7 @@ public final class OutlineCodec {
         for (int count = DeltaCodec.readComponentCount(reader); count > 0; count--) {
             long header = reader.readVarint();
             int textLength = DeltaCodec.getTextBytes(header);
-            Component component = textLength == 0 ? DeltaCodec.readComponent(reader, header) : null;
+            Component component = textLength == 0 ? DeltaCodec.readComponent(reader, header, null) : null;
             insertedLength += textLength;
             baseLength += component == null ? 0 : component.length();
             if (insertedLength > maxInsertedLength || baseLength > 2L * Schema.MAX_DOCUMENT_LENGTH) {

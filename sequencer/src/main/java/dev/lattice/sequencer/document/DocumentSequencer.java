@@ -283,8 +283,13 @@ final class DocumentSequencer {
             return;
         }
         long timeMillis = log.getStampClock().getTimeMillis();
-        var preparation =
-                new EditPreparation(submission, bridge, recentEntries, Objects.requireNonNull(content), timeMillis);
+        var preparation = new EditPreparation(
+                submission,
+                bridge,
+                recentEntries,
+                Objects.requireNonNull(content),
+                timeMillis,
+                Feature.getMaxSchemaVersion(clusterLevel.getLevel()));
         String user = submission.client().user();
         EditPreparation.Result result = preparation.prepareEdit(
                 settings.maxInlineCost(),

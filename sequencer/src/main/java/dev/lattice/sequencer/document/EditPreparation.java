@@ -29,7 +29,8 @@ record EditPreparation(
         @Nullable Bridge bridge,
         RecentEntries recentEntries,
         BufferedDocument content,
-        long timeMillis) {
+        long timeMillis,
+        int maxSchemaVersion) {
     /** One rope operation takes about as long as transforming this many components. */
     private static final int ROPE_COST_PER_COMPONENT = 32;
 
@@ -62,7 +63,12 @@ record EditPreparation(
 
     EditPreparation copyContent() {
         return new EditPreparation(
-                submission, bridge, recentEntries, new BufferedDocument(content.createSnapshot()), timeMillis);
+                submission,
+                bridge,
+                recentEntries,
+                new BufferedDocument(content.createSnapshot()),
+                timeMillis,
+                maxSchemaVersion);
     }
 
     /**
@@ -77,6 +83,7 @@ record EditPreparation(
         }
         try {
             Delta edit = Edits.decodeEdit(submission.delta());
+            Schema.validateVersion(edit.getSchemaVersion(), maxSchemaVersion);
             long sizeCost = estimateSizeCost(edit);
             long transformCost = estimateTransformCost(edit);
             if (sizeCost + transformCost > maxCost) {

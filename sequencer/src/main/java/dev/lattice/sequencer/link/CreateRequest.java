@@ -4,6 +4,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -76,12 +77,13 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
 
     private void validateContent(DocumentRequest.Create request) {
         Entry entry = createEntry(request.user(), request.content());
+        int level = context.clusterLevel().getLevel();
         record Prepared(Validation validation, byte[] entry) {}
         document.getTasks()
                 .runInBackground(
                         respond.job(),
                         TaskClass.selectForContent(request.content().length),
-                        () -> new Prepared(validateDelta(ByteChunks.wrap(request.content())), entry.toBytes()),
+                        () -> new Prepared(validateDelta(ByteChunks.wrap(request.content()), level), entry.toBytes()),
                         prepared -> prepared.validation()
                                 .violation()
                                 .ifPresentOrElse(
@@ -113,13 +115,14 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         Entry entry = createEntry(request.user(), request.content().toStoredDelta());
         var expiry = new Validation(Failures.createExpiredUpload(document.getDocumentId()));
         long readPosition = document.getCommittedPosition();
+        int level = context.clusterLevel().getLevel();
         document.getTasks()
                 .readCommitted(
                         respond.job(),
                         TaskClass.CONTENT,
                         reader -> {
                             ByteSource content = reader.openStagedContent(request.content());
-                            return content == null ? expiry : validateDelta(content);
+                            return content == null ? expiry : validateDelta(content, level);
                         },
                         result -> {
                             // An expiry that the read missed would discard the parts before the creation is applied.
@@ -144,10 +147,11 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         return new Entry(user, "", 0, context.shards().getStampClock().getTimeMillis(), delta);
     }
 
-    private static Validation validateDelta(ByteSource content) {
+    private static Validation validateDelta(ByteSource content, int featureLevel) {
         try {
-            return new Validation(
-                    Optional.empty(), ContentCodec.scanContent(content).schemaVersion());
+            int schemaVersion = ContentCodec.scanContent(content).schemaVersion();
+            Schema.validateVersion(schemaVersion, Feature.getMaxSchemaVersion(featureLevel));
+            return new Validation(Optional.empty(), schemaVersion);
         } catch (InvalidDeltaException exception) {
             ClientRecord.Rejection rejection = Edits.createRejection(exception);
             return new Validation(Failures.createPermanent(rejection.code(), rejection.message()));
