@@ -77,13 +77,14 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
 
     private void validateContent(DocumentRequest.Create request) {
         Entry entry = createEntry(request.user(), request.content());
-        int level = context.clusterLevel().getLevel();
+        int maxSchemaVersion = getMaxSchemaVersion();
         record Prepared(Validation validation, byte[] entry) {}
         document.getTasks()
                 .runInBackground(
                         respond.job(),
                         TaskClass.selectForContent(request.content().length),
-                        () -> new Prepared(validateDelta(ByteChunks.wrap(request.content()), level), entry.toBytes()),
+                        () -> new Prepared(
+                                validateDelta(ByteChunks.wrap(request.content()), maxSchemaVersion), entry.toBytes()),
                         prepared -> prepared.validation()
                                 .violation()
                                 .ifPresentOrElse(
@@ -115,14 +116,14 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         Entry entry = createEntry(request.user(), request.content().toStoredDelta());
         var expiry = new Validation(Failures.createExpiredUpload(document.getDocumentId()));
         long readPosition = document.getCommittedPosition();
-        int level = context.clusterLevel().getLevel();
+        int maxSchemaVersion = getMaxSchemaVersion();
         document.getTasks()
                 .readCommitted(
                         respond.job(),
                         TaskClass.CONTENT,
                         reader -> {
                             ByteSource content = reader.openStagedContent(request.content());
-                            return content == null ? expiry : validateDelta(content, level);
+                            return content == null ? expiry : validateDelta(content, maxSchemaVersion);
                         },
                         result -> {
                             // An expiry that the read missed would discard the parts before the creation is applied.
@@ -143,14 +144,18 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                         respond::accept);
     }
 
+    private int getMaxSchemaVersion() {
+        return context.shards().isEnabled(Feature.SCHEMA_2) ? Schema.VERSION : Schema.INITIAL_VERSION;
+    }
+
     private Entry createEntry(String user, byte[] delta) {
         return new Entry(user, "", 0, context.shards().getStampClock().getTimeMillis(), delta);
     }
 
-    private static Validation validateDelta(ByteSource content, int featureLevel) {
+    private static Validation validateDelta(ByteSource content, int maxSchemaVersion) {
         try {
             int schemaVersion = ContentCodec.scanContent(content).schemaVersion();
-            Schema.validateVersion(schemaVersion, Feature.getMaxSchemaVersion(featureLevel));
+            Schema.validateVersion(schemaVersion, maxSchemaVersion);
             return new Validation(Optional.empty(), schemaVersion);
         } catch (InvalidDeltaException exception) {
             ClientRecord.Rejection rejection = Edits.createRejection(exception);
