@@ -11,6 +11,7 @@ export const SCHEMA_TABLE: readonly (readonly string[])[] = [
   ["indent","1","line","integer","1","8"],
   ["align","1","line","enum","center","right","justify"],
   ["highlight","2","inline","text","7","#[0-9a-f]{6}"],
+  ["caps","2","inline","flag"],
   ["list","2","line","text","2048","ID(?:\\.ID)?(?:\\|[A-Za-z0-9]{1,32},[0-9]{1,5},[A-Z0-9]{0,8},[^|\\x00-\\x1f]*){1,9}"],
   ["bookmark:","2","any","flag"],
   ["ref","2","object","text","32","ID"],

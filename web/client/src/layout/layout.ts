@@ -1,4 +1,4 @@
-import type { Attributes } from "../delta/delta.js";
+import type { Attributes, Op } from "../delta/delta.js";
 import { getRunText } from "../delta/runs.js";
 import { OBJECT_CHARACTER } from "../delta/schema.js";
 import { type Block, buildBlocks, visitLines } from "./blocks.js";
@@ -10,7 +10,7 @@ import { formatCount } from "./number-formats.js";
 /** What a cross-reference shows once its target is gone. */
 export const MISSING_REFERENCE_TEXT = "[Reference not found]";
 
-const MAX_REFERENCE_TEXT_LENGTH = 1000;
+const MAX_REFERENCE_TEXT_LENGTH = 255;
 
 interface Bookmark {
   readonly lineIndex: number;
@@ -85,7 +85,9 @@ export class Layout {
     if (form === "position") return bookmark.lineIndex <= lineIndex ? "above" : "below";
     if (form === "text" || form === "note") {
       const key = BOOKMARK_PREFIX + (attributes.ref as string);
-      const runs = this.lines[bookmark.lineIndex]!.runs.filter((run) => !bookmark.isOnText || run.attributes?.[key]);
+      const hasBookmark = (run: Op) => !bookmark.isOnText || run.attributes?.[key];
+      const lineRuns = this.lines[bookmark.lineIndex]!.runs;
+      const runs = lineRuns.slice(lineRuns.findIndex(hasBookmark), lineRuns.findLastIndex(hasBookmark) + 1);
       if (form === "note") return this.getNoteLabel(runs.map((run) => getNoteId(run.attributes)).find(Boolean) ?? "");
       const text = getRunText(runs).replaceAll(OBJECT_CHARACTER, "").slice(0, MAX_REFERENCE_TEXT_LENGTH);
       return text.replace(/[\ud800-\udbff]$/, "") || null;

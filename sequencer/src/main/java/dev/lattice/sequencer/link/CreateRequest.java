@@ -145,7 +145,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
     }
 
     private int getMaxSchemaVersion() {
-        return context.shards().isEnabled(Feature.SCHEMA_2) ? Schema.VERSION : Schema.INITIAL_VERSION;
+        return context.directory().isEnabled(Feature.SCHEMA_2) ? Schema.VERSION : Schema.INITIAL_VERSION;
     }
 
     private Entry createEntry(String user, byte[] delta) {
