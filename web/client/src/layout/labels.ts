@@ -5,7 +5,7 @@ import { formatCount } from "./number-formats.js";
 
 const UNUSED = -1;
 const PLACEHOLDER = /%([1-9])/g;
-const PLACEHOLDER_OR_WORD = /%([1-9])|\p{L}+\.?\s*/gu;
+const PLACEHOLDER_OR_WORD = /%([1-9])|\p{L}+\.?[ \u00a0]*/gu;
 
 /** For lines without `list`. No valid value has its empty ID. */
 const DEFAULT_LIST =
@@ -58,7 +58,7 @@ export class Label {
     let text = "";
     let level = this.#counts.length - 1;
     do {
-      const part = this.#formatLevel(level, isNumeric).trim();
+      const part = this.#formatLevel(level, isNumeric).replace(/^[ \u00a0]+|[ \u00a0]+$/g, "");
       text = (/^[\p{L}\p{N}]/u.test(text) ? part : trimPeriods(part)) + text;
       const shownLevels = [...this.#list.levels[level]!.pattern.matchAll(PLACEHOLDER)].map(([, digit]) => +digit! - 1);
       level = Math.min(level, ...shownLevels) - 1;
@@ -95,7 +95,10 @@ function trimPeriods(text: string): string {
 
 /** Labels the lines of a document in order. */
 export class ClauseCounter {
-  readonly #lists = new Map<string, { definition: ListDefinition; pendingRestarts: boolean[] }>();
+  readonly #lists = new Map<
+    string,
+    { definition: ListDefinition; restartLevels: number[]; pendingRestarts: boolean[] }
+  >();
   readonly #counters = new Map<string, number[]>();
 
   countLine({ block, indent, list }: Attributes): Label | null {
@@ -105,15 +108,15 @@ export class ClauseCounter {
     if (list === undefined && block === "bullet") {
       return new Label(this.#getList(DEFAULT_BULLETS).definition, new Array<number>(level + 1).fill(UNUSED));
     }
-    const { definition, pendingRestarts } = this.#getList((list as string | undefined) ?? DEFAULT_LIST);
+    const { definition, restartLevels, pendingRestarts } = this.#getList((list as string | undefined) ?? DEFAULT_LIST);
     let counts = this.#counters.get(definition.counterId);
     if (!counts) this.#counters.set(definition.counterId, (counts = new Array<number>(LEVEL_COUNT).fill(UNUSED)));
-    for (const [index, { start, flags }] of definition.levels.entries()) {
+    for (let index = 0; index < LEVEL_COUNT; index++) {
       if (index > level) {
-        if (level < Number(/R(\d)/.exec(flags)?.[1] ?? index)) counts[index] = UNUSED;
+        if (level < restartLevels[index]!) counts[index] = UNUSED;
       } else if (counts[index] === UNUSED || (index === level && pendingRestarts[index])) {
         // A level that has had no item counts as having had its first.
-        counts[index] = start;
+        counts[index] = definition.levels[index]!.start;
         pendingRestarts[index] = false;
       } else if (index === level) {
         counts[index]!++;
@@ -126,7 +129,11 @@ export class ClauseCounter {
     let list = this.#lists.get(value);
     if (!list) {
       const definition = parseList(value);
-      list = { definition, pendingRestarts: definition.levels.map(({ flags }) => flags.includes("O")) };
+      list = {
+        definition,
+        restartLevels: definition.levels.map(({ flags }, index) => Number(/R(\d)/.exec(flags)?.[1] ?? index)),
+        pendingRestarts: definition.levels.map(({ flags }) => flags.includes("O")),
+      };
       this.#lists.set(value, list);
     }
     return list;

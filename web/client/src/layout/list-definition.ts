@@ -49,10 +49,13 @@ export function createList(levels: readonly { format: string; pattern: string; s
 }
 
 /** Returns a `list` value that continues `list`, but restarts `level` at the first line of that level which has it. */
-export function restartList(list: string, level: number): string {
+export function restartList(list: string, level: number, start?: number): string {
   const { counterId, levels } = parseList(list);
   return formatList(
     `${counterId}.${createId()}`,
-    levels.map((item, index) => ({ ...item, flags: item.flags.replace("O", "") + (index === level ? "O" : "") })),
+    levels.map((item, index) => {
+      const flags = item.flags.replace("O", "");
+      return index === level ? { ...item, flags: `${flags}O`, start: start ?? item.start } : { ...item, flags };
+    }),
   );
 }
