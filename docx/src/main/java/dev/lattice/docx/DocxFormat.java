@@ -21,8 +21,11 @@ public final class DocxFormat {
     /** One level of {@code indent}, in twentieths of a point. */
     public static final int INDENT_TWIPS = 720;
 
-    /** Of a Word list, and of Lattice's clauses. */
-    public static final int LEVEL_COUNT = 9;
+    /** DrawingML measures in English metric units. */
+    public static final int EMUS_PER_TWIP = 635;
+
+    /** Of one image. As a {@code data:} URL, it is within the schema's limit. */
+    public static final int MAX_IMAGE_BYTES = 2_990_000;
 
     private DocxFormat() {}
 }

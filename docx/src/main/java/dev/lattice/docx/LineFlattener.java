@@ -2,154 +2,154 @@ package dev.lattice.docx;
 
 import dev.lattice.docx.model.Block;
 import dev.lattice.docx.model.Inline;
-import dev.lattice.docx.model.Inline.Run;
-import dev.lattice.docx.model.ListLabel;
 import dev.lattice.docx.model.ParagraphFormat;
-import dev.lattice.docx.model.RunFormat;
-import dev.lattice.docx.model.RunFormat.Effect;
 import dev.lattice.docx.model.WordDocument;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.ot.Attributes;
+import dev.lattice.protocol.content.Layout;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
-/** Turns the structures that the schema lacks into lines of text: tables, notes, text boxes and fields. */
+/** Turns the nested blocks of a document into lines, whose attributes say which cell, note or section they end. */
 final class LineFlattener {
-    private static final RunFormat NOTE_MARK_FORMAT = new RunFormat(Set.of(Effect.SUPERSCRIPT), Set.of());
-    private static final Set<String> REFERENCE_FIELDS =
-            Set.of("REF", "PAGEREF", "NOTEREF", "STYLEREF", "TOC", "TOA", "INDEX");
+    /** The {@code note} of an empty line after the bodies, so that a new body does not change the final newline. */
+    private static final String END_NOTE_ID = "end";
 
-    record FlatLine(ParagraphFormat format, @Nullable ListLabel label, List<Run> runs) {}
+    private static final int MAX_TABLE_DEPTH = 8;
+    private static final int MAX_CELL_WIDTH = 100_000;
+    private static final int LINE_BYTES = 400;
+    private static final Block.Paragraph EMPTY_PARAGRAPH =
+            new Block.Paragraph(ParagraphFormat.PLAIN, null, List.of(), Element.ABSENT);
 
-    private final WordDocument document;
+    private final Template.Builder template;
+    private final MemoryMeter meter;
     private final Omissions omissions;
-    private final List<FlatLine> lines = new ArrayList<>();
-    private final Set<Integer> literalListIds = new HashSet<>();
+    private final List<DraftLine> lines = new ArrayList<>();
+    private int tableCount;
 
-    LineFlattener(WordDocument document, Omissions omissions) {
-        this.document = document;
+    private LineFlattener(Template.Builder template, MemoryMeter meter, Omissions omissions) {
+        this.template = template;
+        this.meter = meter;
         this.omissions = omissions;
-        addBlocks(document.body());
-        document.notes().forEach((mark, note) -> {
-            omissions.addOmission(mark.isEndnote() ? Omission.ENDNOTES : Omission.FOOTNOTES);
-            addBlocks(note.blocks());
-        });
     }
 
-    List<FlatLine> getLines() {
-        return lines;
+    static List<DraftLine> flattenDocument(
+            WordDocument document,
+            NoteMapper notes,
+            Template.Builder template,
+            MemoryMeter meter,
+            Omissions omissions) {
+        var flattener = new LineFlattener(template, meter, omissions);
+        flattener.addContainer(document.body(), Attributes.NONE, 0);
+        document.notes()
+                .forEach(
+                        (id, note) -> flattener.addContainer(note.blocks(), Attributes.of("note", notes.getId(id)), 0));
+        if (!document.notes().isEmpty()) {
+            flattener.addLine(EMPTY_PARAGRAPH, Attributes.of("note", END_NOTE_ID));
+        }
+        return flattener.lines;
     }
 
-    /** Returns the lists that have a label within a line. */
-    Set<Integer> getLiteralListIds() {
-        return literalListIds;
+    /** Adds the body, a note or a cell. As in Word, it ends in a paragraph. */
+    private void addContainer(List<Block> blocks, Attributes location, int depth) {
+        int firstLine = lines.size();
+        addBlocks(blocks, location, depth);
+        if (lines.size() == firstLine || !isLastLineIn(location)) {
+            addLine(EMPTY_PARAGRAPH, location);
+        }
     }
 
-    /** Returns the label and its separator as text. */
-    static List<Run> createLabelRuns(ListLabel label) {
-        String text = label.isBullet() && ListMapper.isPlainBullet(label) ? "•" : label.text();
-        return List.of(new Run(text, label.format(), null), new Run(label.separator(), RunFormat.PLAIN, null));
+    private boolean isLastLineIn(Attributes location) {
+        return lines.get(lines.size() - 1).attributes.getString("cell").equals(location.getString("cell"));
     }
 
-    private void addBlocks(List<Block> blocks) {
+    private void addBlocks(List<Block> blocks, Attributes location, int depth) {
         for (Block block : blocks) {
             if (block instanceof Block.Paragraph paragraph) {
-                List<Block> boxBlocks = new ArrayList<>();
-                lines.add(new FlatLine(paragraph.format(), paragraph.label(), collectRuns(paragraph, boxBlocks)));
-                addBlocks(boxBlocks);
+                addLine(paragraph, location);
+                for (Inline inline : paragraph.inlines()) {
+                    if (inline instanceof Inline.TextBox box) {
+                        omissions.addOmission(Omission.TEXT_BOXES);
+                        addBlocks(box.blocks(), location, depth);
+                    }
+                }
             } else if (block instanceof Block.Table table) {
-                omissions.addOmission(Omission.TABLES);
-                table.rows().forEach(this::addRow);
+                addTable(table, location, depth);
+            } else if (block instanceof Block.SectionEnd section && location.isEmpty()) {
+                if (lines.isEmpty()
+                        || !isLastLineIn(location)
+                        || lines.get(lines.size() - 1).attributes.hasValue("section")) {
+                    addLine(EMPTY_PARAGRAPH, location);
+                }
+                // Equal sections need different IDs, because only the last line with an ID ends a section.
+                String id = template.addEntry(Map.of("line", Integer.toString(lines.size())), section.properties());
+                lines.get(lines.size() - 1).attributes = Attributes.of("section", id);
             }
         }
     }
 
-    private void addRow(List<Block.Cell> cells) {
-        List<List<Block>> contents = cells.stream()
-                .map(cell -> cell.blocks().stream()
-                        .filter(block -> !isEmptyParagraph(block))
-                        .toList())
-                .toList();
-        boolean fitsOneLine = cells.size() > 1
-                && contents.stream()
-                        .allMatch(blocks ->
-                                blocks.isEmpty() || (blocks.size() == 1 && blocks.get(0) instanceof Block.Paragraph));
-        if (!fitsOneLine) {
-            contents.forEach(this::addBlocks);
+    private void addLine(Block.Paragraph paragraph, Attributes location) {
+        meter.addBytes(LINE_BYTES);
+        lines.add(new DraftLine(paragraph, location));
+    }
+
+    private void addTable(Block.Table table, Attributes outer, int depth) {
+        int columnCount = table.rows().stream()
+                .mapToInt(LineFlattener::getEndColumn)
+                .max()
+                .orElse(0);
+        if (depth == MAX_TABLE_DEPTH || columnCount > Layout.MAX_COLUMN_COUNT) {
+            omissions.addOmission(Omission.TABLES);
+            table.rows().forEach(row -> row.cells().forEach(cell -> addBlocks(cell.blocks(), outer, depth)));
             return;
         }
-        List<Run> runs = new ArrayList<>();
-        List<Block> boxBlocks = new ArrayList<>();
-        int tabCount = 0;
-        for (int index = 0; index < cells.size(); index++) {
-            if (!contents.get(index).isEmpty() && contents.get(index).get(0) instanceof Block.Paragraph paragraph) {
-                runs.add(new Run("\t".repeat(tabCount), RunFormat.PLAIN, null));
-                tabCount = 0;
-                ListLabel label = paragraph.label();
-                if (label != null) {
-                    omissions.addOmissions(Omission.NUMBERING, label.isBullet() ? 0 : 1);
-                    literalListIds.add(label.listId());
-                    runs.add(createLabelRuns(label).get(0));
-                    runs.add(new Run(
-                            paragraph.inlines().isEmpty() || label.separator().isEmpty() ? "" : " ",
-                            RunFormat.PLAIN,
-                            null));
+        String path = (outer.hasValue("cell") ? outer.getString("cell") + "/" : "") + "t" + ++tableCount;
+        Attributes base = outer.hasValue("note") ? Attributes.of("note", outer.getString("note")) : Attributes.NONE;
+        long totalWidth = table.columnWidths().stream()
+                .limit(columnCount)
+                .mapToLong(width -> width)
+                .sum();
+        Map<String, String> tableState = Map.of("width", Long.toString(totalWidth));
+        // The order of the columns is known only from a row that has them all.
+        boolean needsFullRow =
+                table.rows().stream().noneMatch(row -> row.firstColumn() == 0 && getEndColumn(row) == columnCount);
+        for (int rowIndex = 0; rowIndex < table.rows().size(); rowIndex++) {
+            Block.Row row = table.rows().get(rowIndex);
+            String rowPath = path + "/" + rowIndex + "/";
+            boolean isPadded = needsFullRow && rowIndex == 0;
+            int column = isPadded ? 0 : row.firstColumn();
+            for (; column < row.firstColumn(); column++) {
+                addLine(EMPTY_PARAGRAPH, locateCell(base, table, rowPath, column));
+            }
+            for (Block.Cell cell : row.cells()) {
+                String styleId = template.addEntry(tableState, table.properties(), row.properties(), cell.properties());
+                Attributes styled = base.with("cellStyle", styleId);
+                Attributes location = locateCell(styled, table, rowPath, column++);
+                addContainer(
+                        cell.blocks(),
+                        cell.merged().isEmpty() ? location : location.with("merged", cell.merged()),
+                        depth + 1);
+                for (int offset = 1; offset < cell.columnSpan(); offset++) {
+                    addLine(
+                            EMPTY_PARAGRAPH,
+                            locateCell(styled, table, rowPath, column++).with("merged", "left"));
                 }
-                runs.addAll(collectRuns(paragraph, boxBlocks));
             }
-            tabCount += cells.get(index).columnSpan();
-        }
-        lines.add(new FlatLine(ParagraphFormat.PLAIN, null, runs));
-        addBlocks(boxBlocks);
-    }
-
-    private static boolean isEmptyParagraph(Block block) {
-        return block instanceof Block.Paragraph paragraph
-                && paragraph.label() == null
-                && paragraph.inlines().isEmpty();
-    }
-
-    /** Adds the content of the paragraph's text boxes to {@code boxBlocks}. */
-    private List<Run> collectRuns(Block.Paragraph paragraph, List<Block> boxBlocks) {
-        List<Run> runs = new ArrayList<>();
-        boolean needsBreak = false;
-        for (Inline inline : paragraph.inlines()) {
-            Run run = inline instanceof Run text ? text : null;
-            if (inline instanceof Inline.NoteMark mark) {
-                WordDocument.Note note = document.notes().get(mark);
-                run = new Run(note == null ? "" : note.label(), NOTE_MARK_FORMAT, null);
-            } else if (inline instanceof Inline.FieldStart start) {
-                reportField(start.field().type());
-            } else if (inline instanceof Inline.TextBox box) {
-                omissions.addOmission(Omission.TEXT_BOXES);
-                boxBlocks.addAll(box.blocks());
-            } else if (inline instanceof Inline.Image) {
-                omissions.addOmission(Omission.IMAGES);
-            } else if (inline instanceof Inline.PageBreak) {
-                omissions.addOmission(Omission.PAGE_BREAKS);
-                needsBreak = !runs.isEmpty();
-            }
-            if (run != null) {
-                if (needsBreak) {
-                    runs.add(new Run(Inline.LINE_BREAK, RunFormat.PLAIN, null));
-                    needsBreak = false;
-                }
-                runs.add(run);
+            for (; isPadded && column < columnCount; column++) {
+                addLine(EMPTY_PARAGRAPH, locateCell(base, table, rowPath, column));
             }
         }
-        return runs;
     }
 
-    private void reportField(String type) {
-        if (REFERENCE_FIELDS.contains(type)) {
-            omissions.addOmission(Omission.REFERENCES);
-        } else if (type.equals("SEQ") || type.equals("LISTNUM") || type.startsWith("AUTONUM")) {
-            omissions.addOmission(Omission.NUMBERING);
-        } else if (type.startsWith("FORM")) {
-            omissions.addOmission(Omission.FORM_CONTROLS);
-        } else if (!type.equals("HYPERLINK")) {
-            omissions.addOmission(Omission.FIELDS);
-        }
+    private static int getEndColumn(Block.Row row) {
+        return row.firstColumn()
+                + row.cells().stream().mapToInt(Block.Cell::columnSpan).sum();
+    }
+
+    private static Attributes locateCell(Attributes base, Block.Table table, String rowPath, int column) {
+        int width = column < table.columnWidths().size() ? table.columnWidths().get(column) : 0;
+        Attributes location = base.with("cell", rowPath + column);
+        return width > 0 ? location.with("cellWidth", Math.min(width, MAX_CELL_WIDTH)) : location;
     }
 }

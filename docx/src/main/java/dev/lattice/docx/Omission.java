@@ -12,27 +12,21 @@ public enum Omission {
     HIDDEN_TEXT("Hidden text was left out."),
     SYMBOLS("Symbols without a known Unicode equivalent became \uFFFD."),
     APPROXIMATE_NUMBERS("Some numbers may differ from those that Word shows, so check them."),
+    OUTDATED_REFERENCES(
+            "Cross-references that showed an outdated number now show that of their clause, so check them."),
     EQUATIONS("Equations became plain text, so check them."),
-    IMAGES("Images and shapes were left out."),
-    HEADERS("Page headers were left out, with any watermark."),
-    FOOTERS("Page footers were left out."),
-    NUMBERING("Automatic numbers became text, which is not renumbered."),
-    REFERENCES("Cross-references and tables of contents became text, which is not updated."),
-    FIELDS("Fields, such as dates and page numbers, became text."),
+    IMAGES("Shapes, and images that are linked, too large or of a rare format, were left out."),
+    PAGE_LAYOUT("Headers, footers, page sizes and styles were left out, because they are too large."),
+    NUMBERING("Some automatic numbers became text, which is not renumbered."),
+    REFERENCES("Page numbers, tables of contents and some cross-references became text, which is not updated."),
+    FIELDS("Fields, such as dates, became text."),
     FORM_CONTROLS("Content controls and form fields became text."),
-    TABLES(
-            "Tables became lines: a row with tabs between its cells, or cell after cell if they have several paragraphs."),
-    FOOTNOTES("Footnotes became paragraphs at the end."),
-    ENDNOTES("Endnotes became paragraphs at the end."),
+    TABLES("Tables that are too wide or nested too deeply became paragraphs."),
     TEXT_BOXES("Text boxes became paragraphs after the one that they were anchored to."),
     LINKS("Links other than to web and email addresses became text."),
-    HIGHLIGHTING("Highlighting and shading of text were removed."),
-    CAPITALS("Text that was formatted as all capitals became capital letters."),
-    PAGE_BREAKS("Page and column breaks were removed."),
-    SECTIONS("Sections were removed, with their page size, margins, columns and line numbers."),
-    BOOKMARKS("Bookmarks were removed."),
-    METADATA("Document properties, custom data, macros and digital signatures were left out."),
-    STYLES("Styles, fonts, sizes, colors, spacing, borders and bullet shapes were replaced by the editor's.");
+    BOOKMARKS("Bookmarks that no cross-reference uses were removed."),
+    FONTS("Embedded fonts were left out."),
+    METADATA("Document properties, custom data, macros and digital signatures were left out.");
 
     private final String message;
 

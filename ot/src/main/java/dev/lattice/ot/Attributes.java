@@ -90,6 +90,11 @@ public final class Attributes {
         return result;
     }
 
+    /** Returns this set with the attributes of {@code other}, which must have no null value. */
+    public Attributes withAll(Attributes other) {
+        return compose(other, false);
+    }
+
     /** Returns this set without {@code key}. */
     public Attributes without(String key) {
         return findEntry(key) == null ? this : compose(of(key, null), false);

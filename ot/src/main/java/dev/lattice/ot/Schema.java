@@ -144,6 +144,11 @@ public final class Schema {
         }
     }
 
+    /** Returns whether the schema allows {@code value}, a well-formed text if it is one, for {@code key}, which it must have. */
+    public static boolean isValidAttribute(String key, Object value) {
+        return AttributeKey.fromWireName(key).isValidValue().test(value);
+    }
+
     /** Checks the attributes that a character has after an edit. */
     static void validateAttributeCount(Attributes attributes) {
         requireAtMost(Reason.SCHEMA_VIOLATION, "attributeCount", attributes.size(), MAX_ATTRIBUTE_COUNT);

@@ -1,5 +1,6 @@
 package dev.lattice.docx.model;
 
+import dev.lattice.docx.xml.Element;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,31 @@ public sealed interface Inline {
     /** The start of a field, whose result follows as runs. */
     record FieldStart(Field field) implements Inline {}
 
-    /** The number of a note: in the text that refers to it, or at the start of the note. */
-    record NoteMark(boolean isEndnote, String id) implements Inline {}
+    /** Ends the innermost field, which may have started in an earlier paragraph. */
+    record FieldEnd() implements Inline {}
+
+    record BookmarkStart(String id, String name) implements Inline {}
+
+    record BookmarkEnd(String id) implements Inline {}
+
+    record NoteReference(WordDocument.NoteId note, RunFormat format) implements Inline {}
 
     record TextBox(List<Block> blocks) implements Inline {}
 
-    record PageBreak() implements Inline {}
+    /** @param type {@code page} or {@code column} */
+    record Break(String type, RunFormat format) implements Inline {}
 
-    record Image() implements Inline {}
+    /**
+     * @param url a {@code data:} URL
+     * @param drawing with the picture's position and cropping, or absent
+     */
+    record Image(
+            String url,
+            int widthTwips,
+            int heightTwips,
+            String description,
+            Element drawing,
+            RunFormat format,
+            @Nullable String link)
+            implements Inline {}
 }

@@ -1,9 +1,7 @@
 package dev.lattice.docx.read;
 
 import dev.lattice.docx.DocxException;
-import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.Omission;
-import dev.lattice.docx.Omissions;
 import dev.lattice.docx.model.Block;
 import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.ListLabel;
@@ -14,12 +12,16 @@ import dev.lattice.docx.read.Numbering.ListInstance;
 import dev.lattice.docx.read.Styles.Properties;
 import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.protocol.content.Label;
+import dev.lattice.protocol.content.Layout;
+import dev.lattice.protocol.content.ListDefinition;
+import dev.lattice.protocol.content.NumberFormats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class BlockReader {
     private static final int MAX_COLUMN_SPAN = 63;
     private static final Pattern HEADING_STYLE = Pattern.compile("heading [1-9]");
-    private static final Pattern MEASURE = Pattern.compile("(-?[0-9]{1,9}(?:\\.[0-9]{1,20})?)(|pt|in|cm|mm|pc|pi)");
-    private static final Map<String, Double> TWIPS_PER_UNIT =
-            Map.of("pt", 20.0, "in", 1_440.0, "cm", 567.0, "mm", 56.7, "pc", 240.0, "pi", 240.0);
 
     private final Story story;
     private final ReadContext context;
     private final List<Block> blocks = new ArrayList<>();
     private Set<Effect> revisions;
+    private Element lastSection = Element.ABSENT;
     /** A drop cap, or a paragraph whose mark is hidden: the next one continues its line. */
     private Block.@Nullable Paragraph openParagraph;
 
@@ -60,13 +60,20 @@ final class BlockReader {
         return blocks;
     }
 
+    /** Returns the properties of the body's last section, or an absent element. */
+    Element getLastSection() {
+        return lastSection;
+    }
+
     void readBlock(Element element) {
         switch (element.name()) {
             case "p" -> readParagraph(element);
             case "tbl" -> readTable(element);
-            case "sectPr" -> context.sections().finishSection(element);
+            case "sectPr" -> lastSection = context.retainElement(element);
+            case "bookmarkStart", "bookmarkEnd" ->
+                story.pendingMarkers().add(InlineReader.readBookmark(element, context));
             case "altChunk" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
-            case "r", "m:oMath", "m:oMathPara" -> readParagraph(new Element("p", Map.of(), List.of(element), ""));
+            case "r", "m:oMath", "m:oMathPara" -> readParagraph(Element.create("p", Map.of(), List.of(element)));
             case "sdtPr", "sdtEndPr" -> {}
             default -> {
                 Set<Effect> outerRevisions = revisions;
@@ -80,37 +87,57 @@ final class BlockReader {
     private void readTable(Element table) {
         openParagraph = null;
         Revisions.readMarks(table.getChild("tblPr"), revisions, context.omissions());
-        List<List<Block.Cell>> rows = new ArrayList<>();
+        List<Block.Row> rows = new ArrayList<>();
         visitDescendants(table, "tr", revisions, (row, outerRevisions) -> {
-            Element rowProperties = row.getChild("trPr");
+            Element properties = row.getChild("trPr");
             List<Block.Cell> cells = new ArrayList<>();
-            if (rowProperties.getChild("gridBefore").findInteger().orElse(0) > 0) {
-                cells.add(new Block.Cell(List.of(), readSpan(rowProperties.getChild("gridBefore"))));
-            }
-            Set<Effect> rowRevisions = Revisions.readMarks(rowProperties, outerRevisions, context.omissions());
+            Set<Effect> rowRevisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
             visitDescendants(
                     row, "tc", rowRevisions, (cell, cellRevisions) -> cells.add(readCell(cell, cellRevisions)));
             context.chargeNode(0);
-            rows.add(cells);
+            rows.add(new Block.Row(
+                    retainProperties(properties, "gridBefore", "gridAfter", "wBefore", "wAfter"),
+                    readSpan(properties.getChild("gridBefore"), 0),
+                    cells));
         });
-        context.chargeNode(0);
-        blocks.add(new Block.Table(rows));
+        List<Integer> widths = table.getChild("tblGrid").getChildren("gridCol").stream()
+                .limit(Layout.MAX_COLUMN_COUNT)
+                .map(column -> Measures.parseTwips(column.getAttribute("w")))
+                .toList();
+        context.chargeNode(widths.size() * Integer.BYTES);
+        blocks.add(new Block.Table(retainProperties(table.getChild("tblPr")), widths, rows));
     }
 
     private Block.Cell readCell(Element cell, Set<Effect> rowRevisions) {
         Element properties = cell.getChild("tcPr");
         var reader = new BlockReader(story, Revisions.readMarks(properties, rowRevisions, context.omissions()));
-        Element merge = properties.getChild("vMerge");
-        // Word neither displays nor numbers the paragraph of a cell that continues the one above it.
-        if (!merge.isPresent() || merge.getValue().equals("restart") || cell.hasDescendant("t")) {
+        String merged = "";
+        if (isContinuation(properties.getChild("hMerge")) || isContinuation(properties.getChild("vMerge"))) {
+            merged = isContinuation(properties.getChild("hMerge")) ? "left" : "up";
+        }
+        // Word neither displays nor numbers the paragraph of a cell that continues another.
+        if (merged.isEmpty() || cell.hasDescendant("t")) {
             cell.children().stream().filter(child -> child != properties).forEach(reader::readBlock);
         }
         context.chargeNode(0);
-        return new Block.Cell(reader.blocks, readSpan(properties.getChild("gridSpan")));
+        return new Block.Cell(
+                retainProperties(properties, "hMerge", "vMerge"),
+                reader.blocks,
+                readSpan(properties.getChild("gridSpan"), 1),
+                merged);
     }
 
-    private static int readSpan(Element span) {
-        return Math.max(1, Math.min(span.findInteger().orElse(1), MAX_COLUMN_SPAN));
+    private static boolean isContinuation(Element merge) {
+        return merge.isPresent() && !merge.getValue().equals("restart");
+    }
+
+    private Element retainProperties(Element properties, String... removedNames) {
+        return context.retainElement(Revisions.removeMarks(properties)
+                .removeChildren(property -> List.of(removedNames).contains(property.name())));
+    }
+
+    private static int readSpan(Element span, int minSpan) {
+        return Math.max(minSpan, Math.min(span.findInteger().orElse(0), MAX_COLUMN_SPAN));
     }
 
     /** Rows and cells may be wrapped in content controls and custom XML. */
@@ -119,6 +146,8 @@ final class BlockReader {
         for (Element child : parent.children()) {
             if (child.name().equals(name)) {
                 visitor.accept(child, outerRevisions);
+            } else if (child.name().startsWith("bookmark")) {
+                readBlock(child);
             } else if (!child.name().endsWith("Pr")) {
                 visitDescendants(
                         child, name, Revisions.enterContainer(child, outerRevisions, context.omissions()), visitor);
@@ -149,24 +178,33 @@ final class BlockReader {
         ListInstance list = context.numbering().findList(numberId).orElse(null);
         int level = list == null ? 0 : findLevel(list, style, direct, properties);
         ListLabel label = list == null ? null : createLabel(list, level, style, mark, markRevisions);
-        story.fields().startParagraph(list, level, format.outlineLevel());
+        story.fields().startParagraph(list == null ? null : list.definition(), level, format.outlineLevel());
         List<Inline> inlines = new InlineReader(story, style).readInlines(paragraph, revisions);
-        if (properties.getProperty("pageBreakBefore").isOn()) {
-            inlines.add(0, new Inline.PageBreak());
-        }
-        context.chargeNode(label == null ? 0 : label.text().length());
+        inlines.addAll(0, story.pendingMarkers());
+        story.pendingMarkers().clear();
+        context.chargeNode(label == null ? 0 : label.label().getText().length());
         boolean isDropCap =
                 List.of("drop", "margin").contains(direct.getChild("framePr").getAttribute("dropCap"));
         addParagraph(
-                new Block.Paragraph(format, label, inlines),
+                new Block.Paragraph(format, label, inlines, retainParagraphProperties(direct, isDropCap)),
                 hasHiddenMark || isDropCap || story.fields().isInInstruction());
         if (direct.getChild("sectPr").isPresent()) {
-            context.sections().finishSection(direct.getChild("sectPr"));
+            blocks.add(new Block.SectionEnd(
+                    context.retainElement(context.sections().finishSection(direct.getChild("sectPr")))));
         }
     }
 
+    /** A hidden mark or a drop cap joins two paragraphs, which are then one. */
+    private Element retainParagraphProperties(Element direct, boolean isDropCap) {
+        Element properties = direct.replaceAll(element -> Revisions.removeMarks(element)
+                .removeChildren(
+                        child -> child.name().equals("vanish") || child.name().equals("specVanish")));
+        return retainProperties(properties, "sectPr", isDropCap ? "framePr" : "");
+    }
+
     private void addParagraph(Block.Paragraph paragraph, boolean continuesLine) {
-        if (continuesLine && paragraph.inlines().isEmpty()) {
+        if (continuesLine && paragraph.inlines().stream().allMatch(BlockReader::isMarker)) {
+            story.pendingMarkers().addAll(paragraph.inlines());
             return;
         }
         if (openParagraph != null && paragraph.label() == null) {
@@ -180,40 +218,34 @@ final class BlockReader {
         }
     }
 
+    private static boolean isMarker(Inline inline) {
+        return inline instanceof Inline.BookmarkStart
+                || inline instanceof Inline.BookmarkEnd
+                || inline instanceof Inline.FieldEnd;
+    }
+
     /** A style's level is the one that names the style. */
     private static int findLevel(ListInstance list, Style style, Element direct, Properties properties) {
         int level = properties.getProperty("ilvl").findInteger().orElse(0);
         if (!direct.getChild("numPr").getChild("ilvl").isPresent()) {
             level = list.findLevelOfStyle(style.numberedStyleIds(), level);
         }
-        return Math.max(0, Math.min(level, DocxFormat.LEVEL_COUNT - 1));
+        return Math.max(0, Math.min(level, ListDefinition.LEVEL_COUNT - 1));
     }
 
-    private @Nullable ListLabel createLabel(
-            ListInstance list, int index, Style style, Element mark, Set<Effect> markRevisions) {
-        Numbering.Level level = list.levels().get(index);
+    private ListLabel createLabel(ListInstance list, int index, Style style, Element mark, Set<Effect> markRevisions) {
         RunStyle labelStyle = context.styles()
-                .resolveRun(style, markRevisions, mark, level.definition().getChild("rPr"));
+                .resolveRun(style, markRevisions, mark, list.levels().get(index).getChild("rPr"));
         // The items after a tracked deletion have the numbers that they keep once it is accepted.
-        ListInstance counted = markRevisions.contains(Effect.DELETED) ? list.createCopy() : list;
-        counted.countItem(index);
-        boolean isBullet = level.format().equals("bullet");
-        // An unknown symbol is no loss in a bullet.
-        Omissions omissions = isBullet ? new Omissions() : context.omissions();
-        String text = Symbols.decodeText(
-                counted.formatLabel(index, labelStyle.language(), omissions), labelStyle.fontName(), omissions);
-        String separator = switch (level.definition().getChild("suff").getValue()) {
-            case "nothing" -> "";
-            case "space" -> " ";
-            default -> "\t";
-        };
-        boolean isHidden = context.styles()
-                .resolveRun(style, Set.of(), level.definition().getChild("rPr"))
-                .format()
-                .hasEffect(Effect.HIDDEN);
-        return text.isBlank() || isHidden
-                ? null
-                : new ListLabel(list.listId(), index, isBullet, text, separator, labelStyle.format());
+        Label label = markRevisions.contains(Effect.DELETED)
+                ? context.counter().peekItem(list.definition(), index)
+                : context.counter().countItem(list.definition(), index);
+        ListDefinition.Level level = label.getLevel();
+        if (level.hasFlag(ListDefinition.Level.DECIMAL)
+                || !NumberFormats.isSupported(label.getCount(), level.format())) {
+            context.omissions().addOmission(Omission.APPROXIMATE_NUMBERS);
+        }
+        return new ListLabel(label, labelStyle.format());
     }
 
     private static ParagraphFormat createFormat(Style style, Properties properties) {
@@ -228,8 +260,8 @@ final class BlockReader {
             default -> Alignment.DEFAULT;
         };
         Element left = properties.getProperty("left");
-        int indentTwips = parseTwips(left.attributes().getOrDefault("start", left.getAttribute("left")))
-                - parseTwips(properties.getProperty("hanging").getAttribute("hanging"));
+        int indentTwips = Measures.parseTwips(left.attributes().getOrDefault("start", left.getAttribute("left")))
+                - Measures.parseTwips(properties.getProperty("hanging").getAttribute("hanging"));
         int styleLevel = HEADING_STYLE.matcher(style.name()).matches()
                 ? style.name().charAt(style.name().length() - 1) - '1'
                 : -1;
@@ -237,12 +269,5 @@ final class BlockReader {
         boolean isBodyText = outlineLevel < 0 || outlineLevel > ParagraphFormat.BODY_LEVEL;
         return new ParagraphFormat(
                 style.name(), isBodyText ? ParagraphFormat.BODY_LEVEL : outlineLevel, alignment, indentTwips);
-    }
-
-    private static int parseTwips(String measure) {
-        Matcher matcher = MEASURE.matcher(measure);
-        return matcher.matches()
-                ? (int) (Double.parseDouble(matcher.group(1)) * TWIPS_PER_UNIT.getOrDefault(matcher.group(2), 1.0))
-                : 0;
     }
 }

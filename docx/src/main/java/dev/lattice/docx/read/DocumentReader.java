@@ -2,11 +2,13 @@ package dev.lattice.docx.read;
 
 import dev.lattice.docx.DocxException;
 import dev.lattice.docx.MemoryMeter;
-import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
 import dev.lattice.docx.model.Block;
-import dev.lattice.docx.model.Inline.NoteMark;
 import dev.lattice.docx.model.WordDocument;
+import dev.lattice.docx.model.WordDocument.NoteId;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.protocol.content.ClauseCounter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,46 +22,58 @@ public final class DocumentReader {
 
     public static WordDocument readDocument(byte[] bytes, MemoryMeter meter, Omissions omissions) {
         var file = new WordPackage(bytes, meter, omissions);
-        var styles = new Styles(file.readPartOfType("styles"), meter);
-        var numbering = new Numbering(file.readPartOfType("numbering"), styles);
-        var context = new ReadContext(styles, numbering, new Sections(file, omissions), meter, omissions);
-        var body = new BlockReader(new Story(context, file.readLinks(file.getMainPart()), null), Set.of());
+        Element stylesRoot = file.readPartOfType("styles");
+        Element numberingRoot = file.readPartOfType("numbering");
+        Element settings = TemplateReader.readSettings(file);
+        var styles = new Styles(stylesRoot, meter);
+        var sections = new Sections(settings, omissions);
+        var context = new ReadContext(
+                file,
+                styles,
+                new Numbering(numberingRoot, styles),
+                new ClauseCounter(),
+                sections,
+                new HashMap<>(),
+                meter,
+                omissions);
+        var body = new BlockReader(new Story(context, file.readRelationships(file.getMainPart()), false), Set.of());
         Element root = file.readPart(file.getMainPart(), body::readBlock);
         if (!root.name().equals("document")) {
             throw WordPackage.createFormatError();
         }
         List<Block> blocks = body.finishBlocks();
-        context.sections().finishSection(Element.ABSENT);
-        Map<NoteMark, WordDocument.Note> notes = new LinkedHashMap<>();
+        Element lastSection = sections.finishSection(body.getLastSection());
+        Map<NoteId, WordDocument.Note> notes = new LinkedHashMap<>();
         readNotes(file, context, false, notes);
         readNotes(file, context, true, notes);
-        omissions.addOmissions(Omission.STYLES, Math.max(1, styles.getUsedStyleCount()));
-        return new WordDocument(blocks, notes);
+        List<Element> templateParts = new ArrayList<>(List.of(stylesRoot, numberingRoot, settings, lastSection));
+        templateParts.addAll(TemplateReader.readParts(file, sections.getPartIds(), omissions));
+        return new WordDocument(blocks, notes, templateParts);
     }
 
     private static void readNotes(
-            WordPackage file, ReadContext context, boolean isEndnote, Map<NoteMark, WordDocument.Note> notes) {
-        Map<NoteMark, String> labels = context.sections().getNoteLabels();
-        labels.keySet().removeIf(mark -> mark.isEndnote() != isEndnote);
-        if (labels.isEmpty()) {
+            WordPackage file, ReadContext context, boolean isEndnote, Map<NoteId, WordDocument.Note> notes) {
+        Map<NoteId, WordDocument.NoteNumber> numbers = context.sections().getNoteNumbers();
+        numbers.keySet().removeIf(noteId -> noteId.isEndnote() != isEndnote);
+        if (numbers.isEmpty()) {
             return;
         }
         String type = isEndnote ? "endnotes" : "footnotes";
         PackagePart part =
                 file.findPart(type).orElseThrow(() -> DocxException.createDamaged("its " + type + " are missing"));
-        Map<String, String> links = file.readLinks(part);
+        PartRelationships relationships = file.readRelationships(part);
         Map<String, Element> notesById = new HashMap<>();
         file.readPart(part).children().forEach(note -> notesById.put(note.getAttribute("id"), note));
-        labels.forEach((mark, label) -> {
-            Element note = notesById.get(mark.id());
+        numbers.forEach((noteId, number) -> {
+            Element note = notesById.get(noteId.id());
             if (note == null) {
                 throw DocxException.createDamaged("one of its " + type + " is missing");
             }
-            context.chargeNode(label.length());
+            context.chargeNode(0);
             notes.put(
-                    mark,
+                    noteId,
                     new WordDocument.Note(
-                            label, BlockReader.readBlocks(new Story(context, links, mark), Set.of(), note)));
+                            number, BlockReader.readBlocks(new Story(context, relationships, true), Set.of(), note)));
         });
     }
 }

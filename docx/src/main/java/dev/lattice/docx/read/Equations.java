@@ -1,5 +1,6 @@
 package dev.lattice.docx.read;
 
+import dev.lattice.docx.xml.Element;
 import java.util.stream.Collectors;
 
 /** Writes an equation on one line, with the parentheses that keep its meaning: {@code (a+b)/c}. */

@@ -5,7 +5,8 @@ import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.model.Field;
 import dev.lattice.docx.model.ParagraphFormat;
-import dev.lattice.docx.read.Numbering.ListInstance;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.protocol.content.ListDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,7 +32,7 @@ final class FieldStack {
 
     private final ReadContext context;
     private final Deque<OpenField> fields = new ArrayDeque<>();
-    private @Nullable ListInstance latestList;
+    private @Nullable ListDefinition latestList;
     private int paragraphLevel = -1;
     private int outlineLevel;
 
@@ -40,7 +41,7 @@ final class FieldStack {
     }
 
     /** Sets what a field that displays a number counts from. */
-    void startParagraph(@Nullable ListInstance list, int level, int newOutlineLevel) {
+    void startParagraph(@Nullable ListDefinition list, int level, int newOutlineLevel) {
         latestList = list == null ? latestList : list;
         paragraphLevel = list == null ? -1 : level;
         outlineLevel = newOutlineLevel == ParagraphFormat.BODY_LEVEL ? 0 : newOutlineLevel;
@@ -49,6 +50,10 @@ final class FieldStack {
     void beginField(Element formData) {
         DocxException.requireAtMost("fieldDepth", fields.size() + 1L, DocxFormat.MAX_NESTING_DEPTH);
         fields.push(new OpenField(formData, getLink()));
+    }
+
+    boolean isInField() {
+        return !fields.isEmpty();
     }
 
     /** Returns whether the position is within an instruction. */
@@ -146,27 +151,27 @@ final class FieldStack {
     }
 
     private String countListNumber(Field field) {
-        ListInstance list = field.findOperand("\\l", "\\s", "\\*")
+        ListDefinition list = field.findOperand("\\l", "\\s", "\\*")
                 .flatMap(context.numbering()::findNamedList)
                 .orElseGet(() -> latestList == null ? getNamedList("numberdefault") : latestList);
-        int defaultLevel = latestList != null && list.counters() == latestList.counters() ? paragraphLevel + 2 : 1;
+        int defaultLevel =
+                latestList != null && list.counterId().equals(latestList.counterId()) ? paragraphLevel + 2 : 1;
         int level =
                 Element.parseInteger(field.findSwitchValue("\\l").orElse("")).orElse(defaultLevel);
-        int index = Math.max(0, Math.min(level, DocxFormat.LEVEL_COUNT) - 1);
+        int index = Math.max(0, Math.min(level, ListDefinition.LEVEL_COUNT) - 1);
         Element.parseInteger(field.findSwitchValue("\\s").orElse(""))
-                .ifPresent(start -> list.counters()[index] = start - 1);
+                .ifPresent(start -> context.counter().setNextCount(list, index, start));
         return countNumber(list, index);
     }
 
-    private ListInstance getNamedList(String name) {
+    private ListDefinition getNamedList(String name) {
         return context.numbering().findNamedList(name).orElseThrow();
     }
 
     /** The standard leaves open how these fields count among paragraphs. */
-    private String countNumber(ListInstance list, int index) {
+    private String countNumber(ListDefinition list, int index) {
         context.omissions().addOmission(Omission.APPROXIMATE_NUMBERS);
-        list.countItem(index);
-        return list.formatLabel(index, "", context.omissions());
+        return context.counter().countItem(list, index).getText();
     }
 
     private Field parseInstruction(CharSequence instruction) {

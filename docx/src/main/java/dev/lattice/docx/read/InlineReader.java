@@ -1,13 +1,15 @@
 package dev.lattice.docx.read;
 
 import dev.lattice.docx.Omission;
-import dev.lattice.docx.model.Field;
 import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.WordDocument.NoteId;
 import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
+import dev.lattice.docx.xml.Element;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class InlineReader {
     private void readInline(Element element, Set<Effect> revisions) {
         switch (element.name()) {
             case "r" -> readRun(element, revisions);
+            case "bookmarkStart", "bookmarkEnd" -> inlines.add(readBookmark(element, context));
             case "hyperlink" -> readHyperlink(element, revisions);
             case "fldSimple" -> {
                 fields.beginField(Element.ABSENT);
@@ -58,8 +61,15 @@ final class InlineReader {
         }
     }
 
+    static Inline readBookmark(Element element, ReadContext context) {
+        String id = element.getAttribute("id");
+        String name = element.getAttribute("name");
+        context.chargeNode(id.length() + name.length());
+        return element.name().equals("bookmarkEnd") ? new Inline.BookmarkEnd(id) : new Inline.BookmarkStart(id, name);
+    }
+
     private void readHyperlink(Element hyperlink, Set<Effect> revisions) {
-        String target = story.links().getOrDefault(hyperlink.getAttribute("r:id"), "");
+        String target = story.relationships().links().getOrDefault(hyperlink.getAttribute("r:id"), "");
         String anchor = hyperlink.getAttribute("anchor");
         String outerLink = link;
         link = anchor.isEmpty() ? target : target + "#" + anchor;
@@ -75,7 +85,7 @@ final class InlineReader {
         for (Element child : run.children()) {
             switch (child.name()) {
                 case "t", "delText" -> {
-                    boolean preservesSpace = child.getAttribute("space").equals("preserve");
+                    boolean preservesSpace = child.getAttribute("xml:space").equals("preserve");
                     addText(
                             decodeText(
                                     preservesSpace ? child.text() : child.text().trim(), style.fontName()),
@@ -88,7 +98,7 @@ final class InlineReader {
                 case "softHyphen" -> addText("\u00AD", style);
                 case "br", "cr" -> {
                     if (List.of("page", "column").contains(child.getAttribute("type"))) {
-                        addInline(new Inline.PageBreak(), style);
+                        addInline(new Inline.Break(child.getAttribute("type"), style.format()), style);
                     } else {
                         addText(Inline.LINE_BREAK, style);
                     }
@@ -99,23 +109,18 @@ final class InlineReader {
                     addText(Symbols.decodeSymbol(value, child.getAttribute("font"), context.omissions()), style);
                 }
                 case "footnoteReference", "endnoteReference" -> readNoteReference(child, style);
-                case "footnoteRef", "endnoteRef" -> {
-                    if (story.note() != null) {
-                        addInline(story.note(), style);
-                    }
-                }
                 case "commentReference" -> context.omissions().addOmission(Omission.COMMENTS);
                 case "drawing", "pict" -> readDrawing(child, style, revisions);
                 case "object", "contentPart" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
                 case "pgNum", "dayShort", "dayLong", "monthShort", "monthLong", "yearShort", "yearLong" ->
-                    addInline(new Inline.FieldStart(new Field(child.name(), List.of())), style);
+                    context.omissions().addOmission(Omission.FIELDS);
                 case "ruby" -> {
                     readInlines(child.getChild("rubyBase"), revisions);
                     addText("(", style);
                     readInlines(child.getChild("rt"), revisions);
                     addText(")", style);
                 }
-                case "rPr", "delInstrText" -> {}
+                case "rPr", "delInstrText", "footnoteRef", "endnoteRef" -> {}
                 default -> readInline(child, revisions);
             }
         }
@@ -138,14 +143,18 @@ final class InlineReader {
 
     private void endField(RunStyle style) {
         separateField();
+        boolean isDisplayed = fields.isInField() && !fields.isInInstruction();
         addText(decodeText(fields.endField(), ""), style);
+        if (isDisplayed) {
+            inlines.add(new Inline.FieldEnd());
+        }
     }
 
     private void readNoteReference(Element reference, RunStyle style) {
-        var mark = new Inline.NoteMark(reference.name().equals("endnoteReference"), reference.getAttribute("id"));
-        if (story.note() == null && addInline(mark, style)) {
-            context.chargeNode(mark.id().length());
-            context.sections().addNote(mark, reference.isAttributeOn("customMarkFollows"));
+        var note = new NoteId(reference.name().equals("endnoteReference"), reference.getAttribute("id"));
+        if (!story.isInNote() && addInline(new Inline.NoteReference(note, style.format()), style)) {
+            context.chargeNode(note.id().length());
+            context.sections().addNote(note, reference.isAttributeOn("customMarkFollows"));
         }
     }
 
@@ -158,17 +167,25 @@ final class InlineReader {
             readShapeText(drawing, style, revisions);
         } else {
             readShapeText(drawing, style, revisions);
-            if (inlines.size() == previousCount
-                    || drawing.hasDescendant("other:pic")
-                    || drawing.hasDescendant("other:imagedata")) {
-                addInline(new Inline.Image(), style);
-            }
+            int pictureCount = Math.max(Pictures.countPictures(drawing), inlines.size() == previousCount ? 1 : 0);
+            Optional<Inline.Image> picture = pictureCount == 0
+                    ? Optional.empty()
+                    : Pictures.readPicture(drawing, story, style.format(), getLink());
+            picture.ifPresent(image -> {
+                context.meter().addBytes(drawing.estimateBytes());
+                addInline(image, style);
+            });
+            context.omissions().addOmissions(Omission.IMAGES, pictureCount - (picture.isPresent() ? 1 : 0));
         }
+    }
+
+    private @Nullable String getLink() {
+        return link == null ? fields.getLink() : link;
     }
 
     private void readShapeText(Element shape, RunStyle style, Set<Effect> revisions) {
         if (shape.name().equals("txbxContent")) {
-            var boxStory = new Story(context, story.links(), story.note());
+            var boxStory = new Story(context, story.relationships(), story.isInNote());
             addInline(new Inline.TextBox(BlockReader.readBlocks(boxStory, revisions, shape)), style);
         } else if (shape.name().equals("other:textpath")) {
             addText(decodeText(shape.getAttribute("string"), ""), style);
@@ -184,7 +201,7 @@ final class InlineReader {
     private void addText(String text, RunStyle style) {
         if (!text.isEmpty() && !fields.tryAppendInstruction(text)) {
             context.meter().addBytes(2L * text.length());
-            addInline(new Inline.Run(text, style.format(), link == null ? fields.getLink() : link), style);
+            addInline(new Inline.Run(text, style.format(), getLink()), style);
         }
     }
 

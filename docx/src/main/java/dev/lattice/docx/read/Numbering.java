@@ -1,120 +1,69 @@
 package dev.lattice.docx.read;
 
-import static dev.lattice.docx.DocxFormat.LEVEL_COUNT;
+import static dev.lattice.protocol.content.ListDefinition.LEVEL_COUNT;
 
 import dev.lattice.docx.DocxException;
 import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.Omissions;
+import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.read.Styles.RunStyle;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.docx.xml.ElementWriter;
+import dev.lattice.protocol.content.ListDefinition;
+import dev.lattice.protocol.content.ListDefinition.Level;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Counts list items as Word does (ECMA-376, 17.9). All concrete definitions ({@code num}) of one abstract definition share its
- * counters. One with a {@code startOverride} restarts that level when it is first used there.
+ * Reads list definitions (ECMA-376, 17.9). All concrete definitions ({@code num}) of one abstract definition share its counters.
+ * One with a {@code startOverride} restarts that level when it is first used there.
  */
-final class Numbering {
-    private static final Pattern PLACEHOLDER = Pattern.compile("%([1-9])");
+public final class Numbering {
     private static final int MAX_PATTERN_LENGTH = 1_000;
-    private static final int UNUSED = Integer.MIN_VALUE;
+    private static final Set<String> SPELLED_FORMATS = Set.of("ordinal", "cardinalText", "ordinalText");
 
-    /** @param restartLevel the level restarts after an item of a level below this index */
-    record Level(String format, String pattern, int start, int restartLevel, boolean isLegal, Element definition) {
-        static Level readLevel(Element level, int index) {
-            String pattern = level.getChild("lvlText").getValue();
-            DocxException.requireAtMost("labelLength", pattern.length(), MAX_PATTERN_LENGTH);
-            DocxException.requireAtMost(
-                    "levelPropertyCount", Styles.countProperties(level), DocxFormat.MAX_NESTING_DEPTH);
-            return new Level(
-                    NumberFormats.readFormat(level.getChild("numFmt"), "decimal"),
-                    pattern,
-                    level.getChild("start").findInteger().orElse(0),
-                    level.getChild("lvlRestart").findInteger().orElse(index),
-                    level.getChild("isLgl").isOn(),
-                    level);
-        }
-
-        Level withStart(int newStart) {
-            return new Level(format, pattern, newStart, restartLevel, isLegal, definition);
-        }
-    }
-
-    /** A concrete definition, with the counters that it shares. */
-    record ListInstance(int listId, List<Level> levels, int[] counters, boolean[] pendingRestarts) {
-        /** Returns a copy whose items do not advance this list. */
-        ListInstance createCopy() {
-            return new ListInstance(listId, levels, counters.clone(), pendingRestarts.clone());
-        }
-
+    /** @param levels the {@code lvl} elements of {@code definition} */
+    public record ListInstance(int numberId, int abstractId, ListDefinition definition, List<Element> levels) {
         int findLevelOfStyle(List<String> styleIds, int defaultLevel) {
             for (String styleId : styleIds) {
                 for (int index = 0; index < LEVEL_COUNT; index++) {
-                    if (levels.get(index)
-                            .definition
-                            .getChild("pStyle")
-                            .getValue()
-                            .equals(styleId)) {
+                    if (levels.get(index).getChild("pStyle").getValue().equals(styleId)) {
                         return index;
                     }
                 }
             }
             return defaultLevel;
         }
-
-        void countItem(int index) {
-            // A level that has had no item counts as having had its first.
-            for (int outer = 0; outer < index; outer++) {
-                if (counters[outer] == UNUSED) {
-                    counters[outer] = levels.get(outer).start;
-                    pendingRestarts[outer] = false;
-                }
-            }
-            counters[index] =
-                    counters[index] == UNUSED || pendingRestarts[index] ? levels.get(index).start : counters[index] + 1;
-            pendingRestarts[index] = false;
-            for (int inner = index + 1; inner < LEVEL_COUNT; inner++) {
-                if (index < levels.get(inner).restartLevel) {
-                    counters[inner] = UNUSED;
-                }
-            }
-        }
-
-        /** Returns the label of the latest item of the level at {@code index}. */
-        String formatLabel(int index, String language, Omissions omissions) {
-            Level level = levels.get(index);
-            return PLACEHOLDER.matcher(level.pattern).replaceAll(placeholder -> {
-                int source = Integer.parseInt(placeholder.group(1)) - 1;
-                String format = levels.get(source).format;
-                boolean becomesDecimal = level.isLegal && !format.equals("decimalZero") && !format.equals("none");
-                return source > index
-                        ? ""
-                        : Matcher.quoteReplacement(NumberFormats.formatCount(
-                                counters[source], becomesDecimal ? "decimal" : format, language, omissions));
-            });
-        }
     }
 
-    private final Map<Integer, ListInstance> instances = new HashMap<>();
-    private final Map<String, ListInstance> namedLists = new HashMap<>();
+    private final Styles styles;
+    private final Map<Integer, ListInstance> instances = new TreeMap<>();
+    private final Map<Integer, ListInstance> abstractLists = new TreeMap<>();
+    private final Map<String, ListDefinition> namedLists = new HashMap<>();
 
-    Numbering(Element root, Styles styles) {
-        addBuiltInLists();
-        Map<Integer, ListInstance> abstractLists = new HashMap<>();
+    public Numbering(Element root, Styles styles) {
+        this.styles = styles;
+        addBuiltInList("numberdefault", "1) a) i) (1) (a) (i) 1. a. i.");
+        addBuiltInList("outlinedefault", "I. A. 1. a) (1) (a) (i) (a) (i)");
+        addBuiltInList("autonum", "1. 1. 1. 1. 1. 1. 1. 1. 1.");
+        addLegalList();
         Map<Integer, String> linkedStyleIds = new HashMap<>();
         for (Element definition : root.getChildren("abstractNum")) {
             int id = definition.findInteger("abstractNumId").orElse(-1);
-            ListInstance list = createList(id, readLevels(definition));
+            ListInstance list = readAbstractList(id, definition);
             abstractLists.put(id, list);
             linkedStyleIds.put(id, definition.getChild("numStyleLink").getValue());
             if (definition.getChild("name").isPresent()) {
-                namedLists.put(definition.getChild("name").getValue().toLowerCase(Locale.ROOT), list);
+                namedLists.put(definition.getChild("name").getValue().toLowerCase(Locale.ROOT), list.definition);
             }
         }
         Map<Integer, Integer> abstractIds = new HashMap<>();
@@ -131,11 +80,20 @@ final class Numbering {
                     .getProperty("numId");
             ListInstance list = abstractLists.get(
                     abstractIds.getOrDefault(linkedNumber.findInteger().orElse(-1), abstractId));
-            if (list != null) {
-                instances.put(number.findInteger("numId").orElse(0), applyOverrides(list, number));
+            int numberId = number.findInteger("numId").orElse(0);
+            if (list != null && numberId != 0) {
+                instances.put(numberId, applyOverrides(list, number, numberId));
             }
         }
-        instances.remove(0);
+    }
+
+    public Collection<ListInstance> getLists() {
+        return instances.values();
+    }
+
+    /** Returns the abstract definitions, whose {@code numberId} is 0. */
+    public Collection<ListInstance> getAbstractLists() {
+        return abstractLists.values();
     }
 
     Optional<ListInstance> findList(int numberId) {
@@ -143,20 +101,26 @@ final class Numbering {
     }
 
     /** Returns the list that a LISTNUM field names. */
-    Optional<ListInstance> findNamedList(String name) {
+    Optional<ListDefinition> findNamedList(String name) {
         return Optional.ofNullable(namedLists.get(name.toLowerCase(Locale.ROOT)));
     }
 
-    private void addBuiltInLists() {
-        addBuiltInList("numberdefault", "1) a) i) (1) (a) (i) 1. a. i.");
-        addBuiltInList("outlinedefault", "I. A. 1. a) (1) (a) (i) (a) (i)");
-        addBuiltInList("autonum", "1. 1. 1. 1. 1. 1. 1. 1. 1.");
+    /** Returns the name of the format of a {@code numFmt}. That of an unknown custom format is {@code custom}. */
+    static String readFormat(Element format, String defaultFormat) {
+        String sample = format.getAttribute("format");
+        if (format.getValue().equals("custom") && sample.matches("0{2,4}1, .*")) {
+            return "decimalZero" + sample.indexOf(',');
+        }
+        return format.getValue().matches("[A-Za-z0-9]{1,32}") ? format.getValue() : defaultFormat;
+    }
+
+    private void addLegalList() {
         List<Level> levels = new ArrayList<>();
         for (int index = 0; index < LEVEL_COUNT; index++) {
-            String pattern = (index == 0 ? "" : levels.get(index - 1).pattern) + "%" + (index + 1) + ".";
-            levels.add(new Level("decimal", pattern, 1, index, false, Element.ABSENT));
+            String pattern = (index == 0 ? "" : levels.get(index - 1).pattern()) + "%" + (index + 1) + ".";
+            levels.add(new Level("decimal", 1, "", pattern));
         }
-        namedLists.put("legaldefault", createList(-1, levels));
+        namedLists.put("legaldefault", new ListDefinition("legaldefault", "", levels));
     }
 
     private void addBuiltInList(String name, String firstLabels) {
@@ -166,45 +130,86 @@ final class Numbering {
         for (String label : firstLabels.split(" ")) {
             String symbol = label.replaceAll("\\W", "");
             String pattern = label.replace(symbol, "%" + (levels.size() + 1));
-            levels.add(new Level(
-                    formats.getOrDefault(symbol, "decimal"), pattern, 1, levels.size(), false, Element.ABSENT));
+            levels.add(new Level(formats.getOrDefault(symbol, "decimal"), 1, "", pattern));
         }
-        namedLists.put(name, createList(-1, levels));
+        namedLists.put(name, new ListDefinition(name, "", levels));
     }
 
-    private static ListInstance createList(int listId, List<Level> levels) {
-        var counters = new int[LEVEL_COUNT];
-        Arrays.fill(counters, UNUSED);
-        return new ListInstance(listId, levels, counters, new boolean[LEVEL_COUNT]);
-    }
-
-    private static List<Level> readLevels(Element definition) {
-        List<Level> levels = new ArrayList<>(Collections.nCopies(LEVEL_COUNT, Level.readLevel(Element.ABSENT, 0)));
+    private ListInstance readAbstractList(int id, Element definition) {
+        List<Element> elements = new ArrayList<>(Collections.nCopies(LEVEL_COUNT, Element.ABSENT));
         for (Element level : definition.getChildren("lvl")) {
-            int index = level.findInteger("ilvl").orElse(-1);
-            if (index >= 0 && index < LEVEL_COUNT) {
-                levels.set(index, Level.readLevel(level, index));
-            }
+            findLevelIndex(level).ifPresent(index -> elements.set(index, level));
         }
-        return levels;
+        List<Level> levels = elements.stream().map(this::readLevel).toList();
+        return new ListInstance(0, id, new ListDefinition(ElementWriter.computeId(definition), "", levels), elements);
     }
 
-    private static ListInstance applyOverrides(ListInstance list, Element number) {
-        List<Level> levels = new ArrayList<>(list.levels);
-        var pendingRestarts = new boolean[LEVEL_COUNT];
+    private ListInstance applyOverrides(ListInstance list, Element number, int numberId) {
+        List<Level> levels = new ArrayList<>(list.definition.levels());
+        List<Element> elements = new ArrayList<>(list.levels);
         for (Element override : number.getChildren("lvlOverride")) {
-            int index = override.findInteger("ilvl").orElse(-1);
-            if (index < 0 || index >= LEVEL_COUNT) {
-                continue;
-            }
-            if (override.getChild("lvl").isPresent()) {
-                levels.set(index, Level.readLevel(override.getChild("lvl"), index));
-            }
-            override.getChild("startOverride").findInteger().ifPresent(start -> {
-                levels.set(index, levels.get(index).withStart(start));
-                pendingRestarts[index] = true;
+            findLevelIndex(override).ifPresent(index -> {
+                if (override.getChild("lvl").isPresent()) {
+                    elements.set(index, override.getChild("lvl"));
+                    levels.set(index, readLevel(override.getChild("lvl")));
+                }
+                Level level = levels.get(index).withoutFlag(Level.OVERRIDE);
+                override.getChild("startOverride")
+                        .findInteger()
+                        .ifPresent(start -> levels.set(
+                                index,
+                                new Level(level.format(), start, level.flags() + Level.OVERRIDE, level.pattern())));
             });
         }
-        return new ListInstance(list.listId, levels, list.counters, pendingRestarts);
+        var definition = new ListDefinition(list.definition.counterId(), Integer.toString(numberId), levels);
+        return new ListInstance(numberId, list.abstractId, definition, elements);
+    }
+
+    private static OptionalInt findLevelIndex(Element level) {
+        return level.findInteger("ilvl").stream()
+                .filter(index -> index >= 0 && index < LEVEL_COUNT)
+                .findFirst();
+    }
+
+    private Level readLevel(Element level) {
+        String pattern = level.getChild("lvlText").getValue();
+        DocxException.requireAtMost("labelLength", pattern.length(), MAX_PATTERN_LENGTH);
+        DocxException.requireAtMost("levelPropertyCount", Styles.countProperties(level), DocxFormat.MAX_NESTING_DEPTH);
+        String format = readFormat(level.getChild("numFmt"), "decimal");
+        RunStyle style = styles.resolveRun(
+                styles.getParagraphStyle(level.getChild("pStyle").getValue()), Set.of(), level.getChild("rPr"));
+        boolean isEnglish = style.language().isEmpty() || style.language().startsWith("en");
+        var flags = new StringBuilder();
+        appendFlag(flags, Level.BOLD, style.format().hasEffect(Effect.BOLD));
+        appendFlag(flags, Level.CAPITALS, style.format().hasEffect(Effect.CAPITALS));
+        appendFlag(flags, Level.DECIMAL, !isEnglish && SPELLED_FORMATS.contains(format));
+        appendFlag(flags, Level.LEGAL, level.getChild("isLgl").isOn());
+        appendFlag(flags, Level.NO_SEPARATOR, level.getChild("suff").getValue().equals("nothing"));
+        appendFlag(
+                flags, Level.SPACE_SEPARATOR, level.getChild("suff").getValue().equals("space"));
+        level.getChild("lvlRestart")
+                .findInteger()
+                .ifPresent(index -> flags.append(Level.RESTART).append(Math.max(0, Math.min(index, LEVEL_COUNT))));
+        return new Level(
+                format,
+                level.getChild("start").findInteger().orElse(0),
+                flags.toString(),
+                style.format().hasEffect(Effect.HIDDEN) ? "" : decodePattern(pattern, format, style.fontName()));
+    }
+
+    private static void appendFlag(StringBuilder flags, char flag, boolean isSet) {
+        if (isSet) {
+            flags.append(flag);
+        }
+    }
+
+    /** A vertical line separates the levels of a definition, so a pattern gets the similar U+2223. */
+    private static String decodePattern(String pattern, String format, String fontName) {
+        boolean isBullet = format.equals("bullet");
+        // An unknown symbol is no loss in a bullet.
+        String text = Symbols.decodeText(pattern, isBullet ? fontName : "", new Omissions())
+                .replace('\t', ' ')
+                .replace('|', '\u2223');
+        return isBullet ? text.replaceAll("[\uFFFD\\p{Co}]", "•") : text;
     }
 }

@@ -3,6 +3,7 @@ package dev.lattice.docx.read;
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.xml.Element;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -27,11 +28,6 @@ final class Revisions {
                 && !container.getChild("sdtPr").getChild("docPartObj").isPresent()) {
             omissions.addOmission(Omission.FORM_CONTROLS);
         }
-        // Word names its own bookmarks with an underscore.
-        if (container.name().equals("bookmarkStart")
-                && !container.getAttribute("name").startsWith("_")) {
-            omissions.addOmission(Omission.BOOKMARKS);
-        }
         Effect effect = EFFECTS.get(container.name());
         if (effect == null) {
             return outerEffects;
@@ -40,6 +36,13 @@ final class Revisions {
         Set<Effect> effects = EnumSet.of(effect);
         effects.addAll(outerEffects);
         return effects;
+    }
+
+    /** Returns {@code properties} without its tracked changes. */
+    static Element removeMarks(Element properties) {
+        return properties.removeChildren(property -> property.name().endsWith("Change")
+                || property.name().equals("cellMerge")
+                || EFFECTS.containsKey(property.name()));
     }
 
     /** Returns the effects that apply to the paragraph mark, run, row or cell that has {@code properties}. */

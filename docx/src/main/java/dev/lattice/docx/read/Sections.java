@@ -2,80 +2,85 @@ package dev.lattice.docx.read;
 
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
-import dev.lattice.docx.model.Inline.NoteMark;
+import dev.lattice.docx.model.WordDocument.NoteId;
+import dev.lattice.docx.model.WordDocument.NoteNumber;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.protocol.content.NumberFormats;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.poi.openxml4j.opc.PackagePart;
 
 /** Reads the properties that end each section: its headers and footers, and how its notes are numbered. */
 final class Sections {
-    private final WordPackage file;
+    private static final NoteNumber CUSTOM_MARK = new NoteNumber(0, "");
+
     private final Omissions omissions;
     private final Element settings;
-    private final Set<PackagePart> visitedParts = new HashSet<>();
-    private final Map<NoteMark, String> noteLabels = new LinkedHashMap<>();
-    private final List<NoteMark> uncountedNotes = new ArrayList<>();
+    private final Map<String, Element> inheritedReferences = new LinkedHashMap<>();
+    private final Set<String> partIds = new LinkedHashSet<>();
+    private final Map<NoteId, NoteNumber> noteNumbers = new LinkedHashMap<>();
+    private final List<NoteId> uncountedNotes = new ArrayList<>();
     private int footnoteCount;
     private int endnoteCount;
 
-    Sections(WordPackage file, Omissions omissions) {
-        this.file = file;
+    Sections(Element settings, Omissions omissions) {
+        this.settings = settings;
         this.omissions = omissions;
-        Element allSettings = file.readPartOfType("settings");
-        settings = new Element(
-                "settings",
-                Map.of(),
-                List.of(allSettings.getChild("footnotePr"), allSettings.getChild("endnotePr")),
-                "");
     }
 
-    void addNote(NoteMark mark, boolean hasCustomMark) {
-        if (noteLabels.putIfAbsent(mark, "") == null && !hasCustomMark) {
-            uncountedNotes.add(mark);
+    void addNote(NoteId note, boolean hasCustomMark) {
+        if (noteNumbers.putIfAbsent(note, CUSTOM_MARK) == null && !hasCustomMark) {
+            uncountedNotes.add(note);
         }
     }
 
-    /** Returns the label of each note of the finished sections, in order. */
-    Map<NoteMark, String> getNoteLabels() {
-        return new LinkedHashMap<>(noteLabels);
+    /** Returns the number of each note of the finished sections, in order. */
+    Map<NoteId, NoteNumber> getNoteNumbers() {
+        return new LinkedHashMap<>(noteNumbers);
     }
 
-    void finishSection(Element properties) {
-        if (!properties.children().isEmpty()) {
-            omissions.addOmission(Omission.SECTIONS);
-        }
-        properties.getChildren("headerReference").forEach(reference -> reportPart(reference, Omission.HEADERS));
-        properties.getChildren("footerReference").forEach(reference -> reportPart(reference, Omission.FOOTERS));
+    /** Returns the relationship IDs of the finished sections' headers and footers. */
+    Set<String> getPartIds() {
+        return partIds;
+    }
+
+    /** Returns {@code properties} with the headers and footers that it inherits, which it then keeps if an earlier section is deleted. */
+    Element finishSection(Element properties) {
         footnoteCount = countNotes(properties, false, footnoteCount);
         endnoteCount = countNotes(properties, true, endnoteCount);
         uncountedNotes.clear();
-    }
-
-    private void reportPart(Element reference, Omission omission) {
-        file.findPartById(reference.getAttribute("r:id"))
-                .filter(visitedParts::add)
-                .map(file::readPart)
-                .filter(root -> Stream.of("t", "instrText", "fldSimple", "sym", "drawing", "pict", "object")
-                        .anyMatch(root::hasDescendant))
-                .ifPresent(root -> omissions.addOmission(omission));
+        Revisions.readMarks(properties, Set.of(), omissions);
+        List<Element> children = new ArrayList<>();
+        for (Element child : Revisions.removeMarks(properties).children()) {
+            if (!child.name().equals("headerReference") && !child.name().equals("footerReference")) {
+                children.add(child);
+            } else if (List.of("default", "first", "even").contains(child.getAttribute("type"))) {
+                inheritedReferences.put(child.name() + child.getAttribute("type"), child);
+                partIds.add(child.getAttribute("r:id"));
+            }
+        }
+        children.addAll(0, inheritedReferences.values());
+        return Element.create("sectPr", Map.of(), children);
     }
 
     private int countNotes(Element section, boolean isEndnote, int previousCount) {
+        if (uncountedNotes.isEmpty()) {
+            return previousCount;
+        }
         String name = isEndnote ? "endnotePr" : "footnotePr";
         Element properties = section.getChild(name).isPresent() ? section.getChild(name) : settings.getChild(name);
         String restart = properties.getChild("numRestart").getValue();
-        String format = NumberFormats.readFormat(properties.getChild("numFmt"), isEndnote ? "lowerRoman" : "decimal");
+        String format = Numbering.readFormat(properties.getChild("numFmt"), isEndnote ? "lowerRoman" : "decimal");
         int start = properties.getChild("numStart").findInteger().orElse(1);
         int count = restart.equals("eachSect") ? 0 : previousCount;
-        for (NoteMark mark : uncountedNotes) {
-            if (mark.isEndnote() == isEndnote) {
-                noteLabels.put(mark, NumberFormats.formatCount(start + count++, format, "", omissions));
-                if (restart.equals("eachPage")) {
+        for (NoteId note : uncountedNotes) {
+            if (note.isEndnote() == isEndnote) {
+                var number = new NoteNumber(start + count++, format);
+                noteNumbers.put(note, number);
+                if (restart.equals("eachPage") || !NumberFormats.isSupported(number.count(), format)) {
                     omissions.addOmission(Omission.APPROXIMATE_NUMBERS);
                 }
             }

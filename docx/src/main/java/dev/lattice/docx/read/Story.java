@@ -1,21 +1,21 @@
 package dev.lattice.docx.read;
 
-import dev.lattice.docx.model.Inline.NoteMark;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import dev.lattice.docx.model.Inline;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One flow of text: the body, a note or a text box. A field may span its paragraphs.
  *
- * @param links the hyperlink targets of its part, by relationship ID
- * @param note null outside a note
+ * @param pendingMarkers the starts and ends of bookmarks and fields between displayed paragraphs, which the next one takes
  */
 record Story(
         ReadContext context,
-        Map<String, String> links,
-        @Nullable NoteMark note,
-        FieldStack fields) {
-    Story(ReadContext context, Map<String, String> links, @Nullable NoteMark note) {
-        this(context, links, note, new FieldStack(context));
+        PartRelationships relationships,
+        boolean isInNote,
+        FieldStack fields,
+        List<Inline> pendingMarkers) {
+    Story(ReadContext context, PartRelationships relationships, boolean isInNote) {
+        this(context, relationships, isInNote, new FieldStack(context), new ArrayList<>());
     }
 }

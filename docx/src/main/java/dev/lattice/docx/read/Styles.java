@@ -3,8 +3,10 @@ package dev.lattice.docx.read;
 import dev.lattice.docx.DocxException;
 import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.MemoryMeter;
+import dev.lattice.docx.model.HighlightColors;
 import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.xml.Element;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,9 +17,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Resolves properties through the document's defaults, its styles and direct formatting (ECMA-376, 17.7). */
-final class Styles {
+public final class Styles {
     /** A paragraph style and a character style that both set one of these cancel each other. */
     private static final Set<String> TOGGLE_PROPERTIES = Set.of("b", "bCs", "i", "iCs", "strike", "caps", "vanish");
 
@@ -36,26 +39,26 @@ final class Styles {
             "jc",
             "bidi",
             "outlineLvl",
-            "pageBreakBefore",
             "numId",
             "ilvl",
             "left",
             "hanging");
 
+    private static final Pattern COLOR = Pattern.compile("[0-9a-f]{6}");
     private static final int STYLE_BYTES = 3_000;
     /** Text that is raised or lowered by this many half-points reads as a superscript or a subscript. */
     private static final int MIN_SCRIPT_OFFSET = 6;
 
     /** Properties by name. An absent one is {@link Element#ABSENT}. */
-    record Properties(Map<String, Element> values) {
+    public record Properties(Map<String, Element> values) {
         static final Properties NONE = new Properties(Map.of());
 
-        Element getProperty(String name) {
+        public Element getProperty(String name) {
             return values.getOrDefault(name, Element.ABSENT);
         }
 
         /** Returns these properties, overridden by the children of a {@code pPr} or an {@code rPr}. */
-        Properties withOverrides(Element container) {
+        public Properties withOverrides(Element container) {
             if (container.children().isEmpty()) {
                 return this;
             }
@@ -91,10 +94,10 @@ final class Styles {
     }
 
     /** @param numberedStyleIds the inheritance chain from this style to the nearest one that names a list */
-    record Style(String name, Properties paragraph, Properties run, List<String> numberedStyleIds) {}
+    public record Style(String name, Properties paragraph, Properties run, List<String> numberedStyleIds) {}
 
     /** The format of a run, with the properties that its text depends on. */
-    record RunStyle(RunFormat format, String fontName, String language) {}
+    public record RunStyle(RunFormat format, String fontName, String language) {}
 
     private final MemoryMeter meter;
     private final Map<String, Element> definitions = new HashMap<>();
@@ -104,7 +107,7 @@ final class Styles {
     private final Properties runDefaults;
     private String defaultStyleId = "";
 
-    Styles(Element root, MemoryMeter meter) {
+    public Styles(Element root, MemoryMeter meter) {
         this.meter = meter;
         Element defaults = root.getChild("docDefaults");
         paragraphDefaults =
@@ -120,13 +123,7 @@ final class Styles {
         definitions.remove("");
     }
 
-    /** Returns the number of styles that the document has used so far. */
-    int getUsedStyleCount() {
-        return (int)
-                resolvedStyles.keySet().stream().filter(id -> !id.isEmpty()).count();
-    }
-
-    Style getParagraphStyle(String styleId) {
+    public Style getParagraphStyle(String styleId) {
         return getStyle(definitions.containsKey(styleId) ? styleId : defaultStyleId);
     }
 
@@ -173,7 +170,7 @@ final class Styles {
      * @param revisions the effects of the tracked changes that contain the run
      * @param containers {@code rPr} elements, of which a later one overrides an earlier one
      */
-    RunStyle resolveRun(Style paragraphStyle, Set<Effect> revisions, Element... containers) {
+    public RunStyle resolveRun(Style paragraphStyle, Set<Effect> revisions, Element... containers) {
         Properties direct = Properties.NONE;
         String styleId = "";
         for (Element container : containers) {
@@ -185,10 +182,32 @@ final class Styles {
         Set<Effect> inherited = EnumSet.copyOf(effects);
         inherited.removeAll(new RunLayers(direct, Properties.NONE, Properties.NONE, Properties.NONE).computeEffects());
         effects.addAll(revisions);
+        Element lastContainer = containers.length == 0 ? Element.ABSENT : containers[containers.length - 1];
+        var format = new RunFormat(effects, inherited, layers.computeHighlight(), selectOwnProperties(lastContainer));
         return new RunStyle(
-                sharedFormats.computeIfAbsent(new RunFormat(effects, inherited), format -> format),
+                sharedFormats.computeIfAbsent(format, key -> {
+                    meter.addBytes(key.properties().estimateBytes());
+                    return key;
+                }),
                 layers.getProperty("rFonts").getAttribute("ascii"),
                 layers.getProperty("lang").getValue());
+    }
+
+    /** Returns the properties that an export cannot derive from a run's attributes and text. */
+    private static Element selectOwnProperties(Element container) {
+        List<Element> properties = Revisions.removeMarks(container).children().stream()
+                .filter(property -> !property.prefix().isEmpty())
+                .filter(property -> switch (property.name()) {
+                    case "b", "bCs", "i", "iCs", "strike", "caps", "highlight" -> !property.isOn();
+                    case "u" ->
+                        !property.getValue().equals("single")
+                                || property.attributes().size() > 1;
+                    case "vertAlign" -> !property.getValue().endsWith("script");
+                    case "rtl", "vanish", "specVanish", "webHidden", "noProof" -> false;
+                    default -> true;
+                })
+                .toList();
+        return Element.create("rPr", Map.of(), properties);
     }
 
     private record RunLayers(Properties direct, Properties character, Properties paragraph, Properties defaults) {
@@ -211,6 +230,12 @@ final class Styles {
                     : getProperty(name).isOn();
         }
 
+        String computeHighlight() {
+            String fill = getProperty("shd").getAttribute("fill").toLowerCase(Locale.ROOT);
+            return HighlightColors.findColor(getProperty("highlight").getValue())
+                    .orElse(COLOR.matcher(fill).matches() && !fill.equals("ffffff") ? "#" + fill : "");
+        }
+
         Set<Effect> computeEffects() {
             Set<Effect> effects = EnumSet.noneOf(Effect.class);
             boolean isComplexScript = isOn("rtl") || isOn("cs");
@@ -218,7 +243,6 @@ final class Styles {
             int offset = script.endsWith("script")
                     ? 0
                     : getProperty("position").findInteger().orElse(0);
-            String fill = getProperty("shd").getAttribute("fill");
             for (Effect effect : Effect.values()) {
                 boolean applies = switch (effect) {
                     case BOLD -> isOn(isComplexScript ? "bCs" : "b");
@@ -228,9 +252,6 @@ final class Styles {
                     case SUPERSCRIPT -> script.equals("superscript") || offset >= MIN_SCRIPT_OFFSET;
                     case SUBSCRIPT -> script.equals("subscript") || offset <= -MIN_SCRIPT_OFFSET;
                     case CAPITALS -> isOn("caps");
-                    case HIGHLIGHT ->
-                        isOn("highlight")
-                                || !List.of("", "auto", "ffffff", "FFFFFF").contains(fill);
                     case HIDDEN -> isOn("vanish");
                     case INSERTED, DELETED -> false;
                 };

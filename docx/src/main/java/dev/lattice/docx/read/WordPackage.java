@@ -1,19 +1,29 @@
 package dev.lattice.docx.read;
 
 import dev.lattice.docx.DocxException;
+import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
+import dev.lattice.docx.model.ImageType;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.docx.xml.XmlReader;
+import dev.lattice.ot.Schema;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import javax.xml.stream.XMLStreamException;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.poi.openxml4j.exceptions.InvalidFormatException;
 import org.apache.poi.openxml4j.opc.OPCPackage;
@@ -28,19 +38,24 @@ import org.jspecify.annotations.Nullable;
 /** The parts of a DOCX file. It follows no external relationship, and holds nothing but memory. */
 final class WordPackage {
     private static final int MAGIC_BYTES = 64;
+    /** Its bytes, their Base64 and the URL. */
+    private static final int IMAGE_COPY_COUNT = 4;
     /** The name of the stream in which an OLE2 file holds an encrypted package. */
     private static final byte[] ENCRYPTED_STREAM_NAME = "EncryptedPackage".getBytes(StandardCharsets.UTF_16LE);
 
     private final MemoryMeter meter;
+    private final ZipSource source;
     private final OPCPackage parts;
     private final PackagePart mainPart;
+    private final Map<String, Optional<String>> imageUrls = new HashMap<>();
+    private long imageBytes;
     private @Nullable RuntimeException meterFailure;
 
     WordPackage(byte[] file, MemoryMeter meter, Omissions omissions) {
         this.meter = meter;
         requireZip(file);
         try {
-            var source = new ZipSource(file, this::chargeOpening);
+            source = new ZipSource(file, this::chargeOpening);
             if (source.getEntry("[Content_Types].xml") == null) {
                 throw createFormatError();
             }
@@ -133,18 +148,50 @@ final class WordPackage {
                 : Optional.ofNullable(parts.getPart(PackagingURIHelper.createPartName(relationship.getTargetURI())));
     }
 
-    /** Returns the targets of the hyperlinks by ID, as written. POI replaces one that {@link java.net.URI} rejects. */
-    Map<String, String> readLinks(PackagePart part) {
-        Map<String, String> links = new HashMap<>();
+    /** Reads the relationships part itself, because POI replaces a target that {@link URI} rejects. */
+    PartRelationships readRelationships(PackagePart part) {
+        var result = new PartRelationships(new TreeMap<>(), new TreeMap<>());
         PackagePart relationships = parts.getPart(PackagingURIHelper.getRelationshipPartName(part.getPartName()));
-        if (relationships != null) {
-            for (Element relationship : readPart(relationships).children()) {
-                if (relationship.getAttribute("Type").endsWith("/hyperlink")) {
-                    links.put(relationship.getAttribute("Id"), relationship.getAttribute("Target"));
-                }
+        for (Element relationship : (relationships == null ? Element.ABSENT : readPart(relationships)).children()) {
+            String target = relationship.getAttribute("Target");
+            if (relationship.getAttribute("Type").endsWith("/hyperlink")) {
+                result.links().put(relationship.getAttribute("Id"), target);
+            } else if (relationship.getAttribute("Type").endsWith("/image")) {
+                boolean isExternal = relationship.getAttribute("TargetMode").equals("External");
+                result.imagePaths().put(relationship.getAttribute("Id"), isExternal ? "" : resolvePath(part, target));
             }
         }
-        return links;
+        return result;
+    }
+
+    private static String resolvePath(PackagePart part, String target) {
+        try {
+            URI uri = part.getPartName().getURI().resolve(new URI(target.replace(" ", "%20")));
+            return uri.isAbsolute() ? "" : uri.getPath().replaceFirst("^/", "");
+        } catch (URISyntaxException exception) {
+            return "";
+        }
+    }
+
+    /** Returns an image as a {@code data:} URL, unless it is missing, of another format, or more than a document can hold. */
+    Optional<String> readImage(PartRelationships relationships, String relationshipId) {
+        return imageUrls.computeIfAbsent(relationships.imagePaths().getOrDefault(relationshipId, ""), path -> {
+            ZipArchiveEntry entry = source.findAnyEntry(path);
+            if (entry == null
+                    || entry.getSize() > DocxFormat.MAX_IMAGE_BYTES
+                    || imageBytes + entry.getSize() > Schema.MAX_FORMAT_BYTES) {
+                return Optional.empty();
+            }
+            try (InputStream input = source.getInputStream(entry)) {
+                imageBytes += entry.getSize();
+                meter.addBytes(IMAGE_COPY_COUNT * entry.getSize());
+                byte[] bytes = input.readAllBytes();
+                return ImageType.detectType(bytes)
+                        .map(type -> type.getUrlPrefix() + Base64.getEncoder().encodeToString(bytes));
+            } catch (IOException exception) {
+                throw DocxException.createDamaged("an image is not readable");
+            }
+        });
     }
 
     Element readPartOfType(String type) {

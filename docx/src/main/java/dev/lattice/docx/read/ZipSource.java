@@ -38,6 +38,7 @@ final class ZipSource implements ZipEntrySource {
     private final ZipFile archive;
     private final MemoryMeter meter;
     private final Map<String, ZipArchiveEntry> entries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, ZipArchiveEntry> allEntries = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private int metadataCount;
     private long xmlBytes;
     private boolean isParsedByPoi = true;
@@ -52,6 +53,7 @@ final class ZipSource implements ZipEntrySource {
         for (ZipArchiveEntry entry : Collections.list(archive.getEntries())) {
             String name = entry.getName().toLowerCase(Locale.ROOT);
             metadataCount += METADATA_NAME.matcher(name).matches() ? 1 : 0;
+            allEntries.put(name, entry);
             // POI refuses a package for irregular document properties, which an import does not need.
             if ((name.endsWith(".xml") || name.endsWith(".rels"))
                     && !name.startsWith("docprops/")
@@ -76,6 +78,12 @@ final class ZipSource implements ZipEntrySource {
                 meter.addBytes(EXPANSION_FACTOR * headerBytes);
             }
         }
+    }
+
+    /** Returns any entry, including those that POI does not get. */
+    @Nullable
+    ZipArchiveEntry findAnyEntry(String path) {
+        return allEntries.get(path);
     }
 
     int getMetadataCount() {

@@ -41,6 +41,9 @@ public final class RefusalException extends RuntimeException {
         if (exception instanceof BudgetException refusal) {
             return new RefusalException(refusal.toFailure());
         }
+        if (exception instanceof InvalidDeltaException violation) {
+            return fromInvalidDelta(violation);
+        }
         if (exception instanceof DocxException refusal) {
             return new RefusalException(refusal.getCode(), refusal.getMessage());
         }

@@ -40,8 +40,8 @@ public enum ExportFormat {
 
     public void writeFile(String title, ChunkedDelta content, OutputStream output) {
         switch (this) {
-            case TEXT -> DocumentExport.writeText(content, output);
-            case HTML -> DocumentExport.writeHtml(title, content, output);
+            case TEXT -> TextExport.writeText(content, output);
+            case HTML -> HtmlExport.writeHtml(title, content, output);
             case DOCX -> DocxExport.writeFile(content, output);
             case JSON -> ContentDigest.writeCanonicalForm(content, output);
         }

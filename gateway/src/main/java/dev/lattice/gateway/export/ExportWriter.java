@@ -15,6 +15,9 @@ final class ExportWriter {
     /** A line break within a paragraph. */
     static final String SOFT_BREAK = "\u2028";
 
+    /** Markup can be many times larger than the content, as for millions of empty clauses. */
+    static final int MAX_EXPORT_LENGTH = 32_000_000;
+
     private final Writer writer;
     private final long maxLength;
     private long length;
@@ -45,11 +48,16 @@ final class ExportWriter {
         return this;
     }
 
-    private void writeText(String text) {
-        length += text.length();
-        if (length > maxLength) {
+    /** Refuses the export if {@code addedLength} more characters would make it too long. */
+    void requireCapacity(long addedLength) {
+        if (length + addedLength > maxLength) {
             throw new RefusalException(ErrorCode.DOCUMENT_TOO_LARGE, "The export exceeds " + maxLength + " characters");
         }
+    }
+
+    private void writeText(String text) {
+        requireCapacity(text.length());
+        length += text.length();
         try {
             writer.write(text);
         } catch (IOException exception) {

@@ -74,6 +74,6 @@ final class TextNotation {
     }
 
     private static String getValue(Component run, String key) {
-        return Objects.toString(run.attributes().toMap().get(key), "");
+        return Objects.toString(run.attributes().getValue(key), "");
     }
 }

@@ -17,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 /** What ends the drafting of a document: export, freeze and deletion. See docs/history.md. */
 final class LifecycleRoutes {
     /** The page is made of users' text, so it gets no script and no origin even if it is opened from here. */
-    private static final String EXPORT_SECURITY_POLICY = "sandbox; default-src 'none'; style-src 'unsafe-inline'";
+    private static final String EXPORT_SECURITY_POLICY =
+            "sandbox; default-src 'none'; style-src 'unsafe-inline'; img-src data:";
 
     private static final int DIGEST_RETRY_MILLIS = 1_000;
     /** Holds the IDs of all open conflicts of a document. */

@@ -1,65 +1,88 @@
 package dev.lattice.protocol.content;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
+import static dev.lattice.protocol.content.ListDefinition.LEVEL_COUNT;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.protocol.content.ListDefinition.Level;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the lines of a document in order: 1, 1.1, (a), (i), (A), (I), (1), (a), (i) by indent. A level 1 heading restarts
- * the numbering, and a skipped level counts as 1. The editor's clause-numbers.ts implements the same rule.
+ * Labels the lines of a document in order, as Word does (ECMA-376, 17.9). The SDK's labels.ts implements the same, and both
+ * pass test-vectors/layout.json.
  */
 public final class ClauseCounter {
-    private static final List<String> ROMAN_DIGITS =
-            List.of("m", "cm", "d", "cd", "c", "xc", "l", "xl", "x", "ix", "v", "iv", "i");
-    private static final int[] ROMAN_VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
-    private static final int LETTER_COUNT = 26;
-    private static final int SUBCLAUSE_FORMAT_COUNT = 5;
+    private static final int UNUSED = Integer.MIN_VALUE;
 
-    private final List<Integer> counters = new ArrayList<>();
+    private final Map<String, ListDefinition> definitions = new HashMap<>();
+    private final Map<String, int[]> countsById = new HashMap<>();
+    /** The levels of each definition that have had an item. */
+    private final IdentityHashMap<ListDefinition, boolean[]> usedLevels = new IdentityHashMap<>();
 
-    /** Counts the next line, and returns its clause number, its bullet or the empty string. */
-    public String createMarker(String block, int indent) {
+    /** Counts the next line, whose newline has {@code attributes}, and returns its label if it has one. */
+    public @Nullable Label countLine(Attributes attributes) {
+        String block = attributes.getString("block");
+        String list = attributes.getString("list");
+        int level = attributes.getInteger("indent", 0);
         if (block.equals("h1")) {
-            counters.clear();
+            countsById.remove(ListDefinition.DEFAULT.counterId());
         }
-        if (!block.equals("ordered")) {
-            return block.equals("bullet") ? "•" : "";
+        if (!block.isEmpty() && !list.isEmpty()) {
+            return countItem(definitions.computeIfAbsent(list, ListDefinition::parseValue), level);
         }
-        int count = indent < counters.size() ? counters.get(indent) + 1 : 1;
-        while (counters.size() < indent) {
-            counters.add(1);
+        if (block.equals("bullet")) {
+            var counts = new int[level + 1];
+            Arrays.fill(counts, UNUSED);
+            return new Label(ListDefinition.DEFAULT_BULLETS, counts);
         }
-        counters.subList(indent, counters.size()).clear();
-        counters.add(count);
-        return switch (indent) {
-            case 0 -> Integer.toString(count);
-            case 1 -> counters.get(0) + "." + count;
-            default -> "(" + formatSubclause(indent - 2, count) + ")";
-        };
+        return block.equals("ordered") ? countItem(ListDefinition.DEFAULT, level) : null;
     }
 
-    private static String formatSubclause(int level, int count) {
-        return switch (level % SUBCLAUSE_FORMAT_COUNT) {
-            case 0 -> formatLetters(count);
-            case 1 -> formatRoman(count);
-            case 2 -> formatLetters(count).toUpperCase(Locale.ROOT);
-            case 3 -> formatRoman(count).toUpperCase(Locale.ROOT);
-            default -> Integer.toString(count);
-        };
+    /** Counts the next item of {@code list}, which must be one object for all its items. */
+    public Label countItem(ListDefinition list, int level) {
+        return advanceCounts(list, level, getCounts(list), getUsedLevels(list));
     }
 
-    /** Counts a to z, then aa, ab and so on. */
-    private static String formatLetters(int count) {
-        return count == 0 ? "" : formatLetters((count - 1) / LETTER_COUNT) + (char) ('a' + (count - 1) % LETTER_COUNT);
+    /** Returns what {@link #countItem} would, and counts nothing. */
+    public Label peekItem(ListDefinition list, int level) {
+        return advanceCounts(
+                list, level, getCounts(list).clone(), getUsedLevels(list).clone());
     }
 
-    public static String formatRoman(int count) {
-        var numeral = new StringBuilder();
-        int remainder = count;
-        for (int index = 0; index < ROMAN_VALUES.length; index++) {
-            numeral.append(ROMAN_DIGITS.get(index).repeat(remainder / ROMAN_VALUES[index]));
-            remainder %= ROMAN_VALUES[index];
+    public void setNextCount(ListDefinition list, int level, int count) {
+        getCounts(list)[level] = count - 1;
+        getUsedLevels(list)[level] = true;
+    }
+
+    private int[] getCounts(ListDefinition list) {
+        return countsById.computeIfAbsent(list.counterId(), id -> {
+            var counts = new int[LEVEL_COUNT];
+            Arrays.fill(counts, UNUSED);
+            return counts;
+        });
+    }
+
+    private boolean[] getUsedLevels(ListDefinition list) {
+        return usedLevels.computeIfAbsent(list, key -> new boolean[LEVEL_COUNT]);
+    }
+
+    private static Label advanceCounts(ListDefinition list, int level, int[] counts, boolean[] isUsed) {
+        for (int index = 0; index < LEVEL_COUNT; index++) {
+            Level definition = list.levels().get(index);
+            if (index > level) {
+                counts[index] = level < definition.getRestartLevel(index) ? UNUSED : counts[index];
+            } else if (counts[index] == UNUSED
+                    || (index == level && !isUsed[index] && definition.hasFlag(Level.OVERRIDE))) {
+                // A level that has had no item counts as having had its first.
+                counts[index] = definition.start();
+                isUsed[index] = true;
+            } else if (index == level) {
+                counts[index]++;
+            }
         }
-        return numeral.toString();
+        return new Label(list, Arrays.copyOf(counts, level + 1));
     }
 }

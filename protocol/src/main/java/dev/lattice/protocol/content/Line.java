@@ -2,11 +2,9 @@ package dev.lattice.protocol.content;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
-import dev.lattice.protocol.codec.ChunkedDelta;
+import java.text.Bidi;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,19 +12,23 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One line of a document, without its newline.
+ * One line of a document.
  *
- * @param runs the pieces of its inserts
- * @param block the value of that attribute, or empty; likewise {@code align}
- * @param marker the clause number or the bullet, or empty
+ * @param runs the pieces of its inserts, without the newline
+ * @param attributes those of its newline
  */
-public record Line(List<Component> runs, String block, int indent, String align, String marker) {
+public record Line(
+        int index,
+        List<Component> runs,
+        Attributes attributes,
+        @Nullable Label label) implements Block {
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
 
-    public static void visitLines(ChunkedDelta content, Consumer<Line> visitor) {
-        var counter = new ClauseCounter();
+    /** Visits the lines of {@code content}, with no labels. */
+    static void splitLines(Iterable<Component> content, Consumer<Line> visitor) {
         List<Component> runs = new ArrayList<>();
-        content.forEach(component -> {
+        int lineIndex = 0;
+        for (Component component : content) {
             String text = component.text();
             int start = 0;
             while (start < text.length()) {
@@ -36,17 +38,45 @@ public record Line(List<Component> runs, String block, int indent, String align,
                     runs.add(Component.insert(text.substring(start, end), component.attributes()));
                 }
                 if (newlineIndex >= 0) {
-                    visitor.accept(createLine(List.copyOf(runs), component.attributes(), counter));
+                    visitor.accept(new Line(lineIndex++, List.copyOf(runs), component.attributes(), null));
                     runs.clear();
                 }
                 start = end + 1;
             }
-        });
+        }
+    }
+
+    /** Returns the value of the attribute {@code block}, or the empty string. */
+    public String getBlock() {
+        return attributes.getString("block");
+    }
+
+    public int getIndent() {
+        return attributes.getInteger("indent", 0);
+    }
+
+    /** Returns the clause number or the bullet, or the empty string. */
+    public String getMarker() {
+        return label == null ? "" : label.getText();
+    }
+
+    @Override
+    public String getNoteId() {
+        return attributes.getString("note");
+    }
+
+    @Override
+    public void visitLines(Consumer<Line> visitor) {
+        visitor.accept(this);
     }
 
     /** Returns whether most words are of a right-to-left script, or the first on a tie, as in the editor. */
     public boolean isRightToLeft() {
-        Matcher words = WORD.matcher(runs.stream().map(Component::text).collect(Collectors.joining()));
+        String text = runs.stream().map(Component::text).collect(Collectors.joining());
+        if (!Bidi.requiresBidi(text.toCharArray(), 0, text.length())) {
+            return false;
+        }
+        Matcher words = WORD.matcher(text);
         int balance = 0;
         int firstDirection = 0;
         while (words.find()) {
@@ -61,13 +91,5 @@ public record Line(List<Component> runs, String block, int indent, String align,
         byte direction = Character.getDirectionality(codePoint);
         return direction == Character.DIRECTIONALITY_RIGHT_TO_LEFT
                 || direction == Character.DIRECTIONALITY_RIGHT_TO_LEFT_ARABIC;
-    }
-
-    private static Line createLine(List<Component> runs, Attributes attributes, ClauseCounter counter) {
-        Map<String, @Nullable Object> format = attributes.toMap();
-        String block = Objects.toString(format.get("block"), "");
-        int indent = format.get("indent") instanceof Integer level ? level : 0;
-        return new Line(
-                runs, block, indent, Objects.toString(format.get("align"), ""), counter.createMarker(block, indent));
     }
 }

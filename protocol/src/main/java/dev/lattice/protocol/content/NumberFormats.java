@@ -1,18 +1,18 @@
-package dev.lattice.docx.read;
+package dev.lattice.protocol.content;
 
-import dev.lattice.docx.Omission;
-import dev.lattice.docx.Omissions;
-import dev.lattice.protocol.content.ClauseCounter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
-/** Writes a count in one of Word's number formats (ECMA-376, 17.18.59). */
-final class NumberFormats {
+/** Writes a count in one of Word's number formats (ECMA-376, 17.18.59). The SDK's number-formats.ts implements the same. */
+public final class NumberFormats {
     /** Word counts no further. */
     private static final int MAX_COUNT = 32_767;
 
+    private static final List<String> ROMAN_DIGITS =
+            List.of("m", "cm", "d", "cd", "c", "xc", "l", "xl", "x", "ix", "v", "iv", "i");
+    private static final int[] ROMAN_VALUES = {1000, 900, 500, 400, 100, 90, 50, 40, 10, 9, 5, 4, 1};
     private static final String LATIN_LETTERS = "abcdefghijklmnopqrstuvwxyz";
     private static final String RUSSIAN_LETTERS = "абвгдежзиклмнопрстуфхцчшщыэюя";
     /** Formats with one character for each of the first counts. */
@@ -38,23 +38,17 @@ final class NumberFormats {
 
     private NumberFormats() {}
 
-    /** Returns the name of the format of a {@code numFmt}, or the sample of a custom one. */
-    static String readFormat(Element format, String defaultFormat) {
-        return format.getValue().equals("custom")
-                ? format.getAttribute("format")
-                : format.attributes().getOrDefault("val", defaultFormat);
+    /** Returns a decimal number if {@code format} is unknown, or cannot write {@code count}. */
+    public static String formatCount(int count, String format) {
+        return findText(count, format).orElseGet(() -> Integer.toString(count));
     }
 
-    /** Where Word's text is unknown, returns a decimal number and adds an omission. */
-    static String formatCount(int count, String format, String language, Omissions omissions) {
-        boolean isEnglish = language.isEmpty() || language.startsWith("en");
-        return findText(count, format, isEnglish).orElseGet(() -> {
-            omissions.addOmission(Omission.APPROXIMATE_NUMBERS);
-            return Integer.toString(count);
-        });
+    /** Returns whether {@link #formatCount} gives the text that Word shows in English. */
+    public static boolean isSupported(int count, String format) {
+        return findText(count, format).isPresent();
     }
 
-    private static Optional<String> findText(int count, String format, boolean isEnglish) {
+    private static Optional<String> findText(int count, String format) {
         String decimal = Integer.toString(count);
         if (format.equals("none") || format.equals("bullet")) {
             return Optional.of("");
@@ -66,10 +60,13 @@ final class NumberFormats {
                 switch (format) {
                     case "decimal", "decimalHalfWidth" -> decimal;
                     case "decimalZero" -> padNumber(decimal, 2);
-                    case "001, 002, 003, ...", "0001, 0002, 0003, ...", "00001, 00002, 00003, ..." ->
-                        padNumber(decimal, format.indexOf(','));
-                    case "lowerRoman" -> ClauseCounter.formatRoman(count);
-                    case "upperRoman" -> ClauseCounter.formatRoman(count).toUpperCase(Locale.ROOT);
+                    case "decimalZero3" -> padNumber(decimal, 3);
+                    case "decimalZero4" -> padNumber(decimal, 4);
+                    case "decimalZero5" -> padNumber(decimal, 5);
+                    case "lowerRoman" -> formatRoman(count);
+                    case "upperRoman" -> formatRoman(count).toUpperCase(Locale.ROOT);
+                    case "lowerAlphabetic" -> formatAlphabetic(count);
+                    case "upperAlphabetic" -> formatAlphabetic(count).toUpperCase(Locale.ROOT);
                     case "lowerLetter" -> repeatSymbol(LATIN_LETTERS, count);
                     case "upperLetter" -> repeatSymbol(LATIN_LETTERS, count).toUpperCase(Locale.ROOT);
                     case "russianLower" -> repeatSymbol(RUSSIAN_LETTERS, count);
@@ -86,14 +83,32 @@ final class NumberFormats {
                             "japaneseCounting",
                             "taiwaneseCounting",
                             "taiwaneseCountingThousand" -> count < 100 ? formatIdeographs(count) : null;
-                    case "ordinal" -> isEnglish ? decimal + getOrdinalSuffix(count) : null;
-                    case "cardinalText" -> isEnglish ? capitalizeText(spellCardinal(count)) : null;
-                    case "ordinalText" -> isEnglish ? capitalizeText(spellOrdinal(count)) : null;
+                    case "ordinal" -> decimal + getOrdinalSuffix(count);
+                    case "cardinalText" -> capitalizeText(spellCardinal(count));
+                    case "ordinalText" -> capitalizeText(spellOrdinal(count));
                     default -> {
                         String sequence = SEQUENCES.getOrDefault(format, "");
                         yield count >= 1 && count <= sequence.length() ? sequence.substring(count - 1, count) : null;
                     }
                 });
+    }
+
+    private static String formatRoman(int count) {
+        var numeral = new StringBuilder();
+        int remainder = count;
+        for (int index = 0; index < ROMAN_VALUES.length; index++) {
+            numeral.append(ROMAN_DIGITS.get(index).repeat(remainder / ROMAN_VALUES[index]));
+            remainder %= ROMAN_VALUES[index];
+        }
+        return numeral.toString();
+    }
+
+    /** Counts a to z, then aa, ab and so on. */
+    private static String formatAlphabetic(int count) {
+        int letterCount = LATIN_LETTERS.length();
+        return count == 0
+                ? ""
+                : formatAlphabetic((count - 1) / letterCount) + LATIN_LETTERS.charAt((count - 1) % letterCount);
     }
 
     private static String padNumber(String decimal, int length) {

@@ -1,4 +1,4 @@
-package dev.lattice.docx.read;
+package dev.lattice.docx.xml;
 
 import dev.lattice.docx.DocxException;
 import dev.lattice.docx.DocxFormat;
@@ -20,17 +20,11 @@ import org.apache.poi.util.XMLHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one part into {@link Element}s, in metered memory. Strict and transitional namespaces give the same names. */
-final class XmlReader {
-    private static final Map<String, String> PREFIXES = Map.of(
-            "http://schemas.openxmlformats.org/wordprocessingml/2006/main", "",
-            "http://purl.oclc.org/ooxml/wordprocessingml/main", "",
-            "http://schemas.openxmlformats.org/officeDocument/2006/math", "m:",
-            "http://purl.oclc.org/ooxml/officeDocument/math", "m:",
-            "http://schemas.openxmlformats.org/officeDocument/2006/relationships", "r:",
-            "http://purl.oclc.org/ooxml/officeDocument/relationships", "r:");
-    private static final Set<String> TEXT_ELEMENTS = Set.of("t", "delText", "instrText", "m:t");
-    private static final int ELEMENT_BYTES = 120;
-    private static final int STRING_BYTES = 64;
+public final class XmlReader {
+    private static final Set<String> TEXT_ELEMENTS =
+            Set.of("t", "delText", "instrText", "m:t", "other:posOffset", "other:align");
+    static final int ELEMENT_BYTES = 120;
+    static final int STRING_BYTES = 64;
     /** A buffer of UTF-16 code units that doubles, and its copy. */
     private static final int BUFFER_BYTES_PER_CHARACTER = 6;
 
@@ -42,12 +36,12 @@ final class XmlReader {
     private long maxTokenBytes;
 
     /** @param bodyVisitor receives each child of {@code body}, which is then released instead of being added to the tree */
-    XmlReader(MemoryMeter meter, Consumer<Element> bodyVisitor) {
+    public XmlReader(MemoryMeter meter, Consumer<Element> bodyVisitor) {
         this.meter = meter;
         this.bodyVisitor = bodyVisitor;
     }
 
-    Element readRoot(InputStream input) throws XMLStreamException {
+    public Element readRoot(InputStream input) throws XMLStreamException {
         // The parser buffers a whole tag, comment or CDATA section before it reports it.
         XMLStreamReader parser = XMLHelper.newXMLInputFactory().createXMLStreamReader(new ProxyInputStream(input) {
             @Override
@@ -88,8 +82,12 @@ final class XmlReader {
             chargeName("xmlns", Objects.toString(parser.getNamespacePrefix(index), ""));
             chargeSymbol(Objects.toString(parser.getNamespaceURI(index), ""));
         }
-        String prefix = PREFIXES.getOrDefault(Objects.toString(parser.getNamespaceURI(), ""), "other:");
-        String name = prefix.isEmpty() ? parser.getLocalName() : prefix + parser.getLocalName();
+        String prefix = Namespaces.getPrefix(Objects.toString(parser.getNamespaceURI(), ""));
+        String name = switch (prefix) {
+            case "w" -> parser.getLocalName();
+            case "m" -> "m:" + parser.getLocalName();
+            default -> "other:" + parser.getLocalName();
+        };
         Map<String, String> attributes = readAttributes(parser);
         List<Element> children = new ArrayList<>();
         StringBuilder text = TEXT_ELEMENTS.contains(name) ? new StringBuilder() : null;
@@ -111,7 +109,7 @@ final class XmlReader {
                 text.append(parser.getTextCharacters(), parser.getTextStart(), parser.getTextLength());
             }
         }
-        return new Element(name, attributes, List.copyOf(children), text == null ? "" : text.toString());
+        return new Element(prefix, name, attributes, List.copyOf(children), text == null ? "" : text.toString());
     }
 
     private Map<String, String> readAttributes(XMLStreamReader parser) {
@@ -121,9 +119,13 @@ final class XmlReader {
             chargeName(parser.getAttributePrefix(index), name);
             String value = parser.getAttributeValue(index);
             chargeTree(STRING_BYTES + 2L * value.length());
-            boolean isRelationship =
-                    "r:".equals(PREFIXES.get(Objects.toString(parser.getAttributeNamespace(index), "")));
-            attributes.put(isRelationship ? "r:" + name : name, value);
+            String namespace = Objects.toString(parser.getAttributeNamespace(index), "");
+            String prefix = Namespaces.getPrefix(namespace);
+            if (namespace.isEmpty() || prefix.equals("w") || prefix.equals("m")) {
+                attributes.put(name, value);
+            } else if (!prefix.isEmpty()) {
+                attributes.put(prefix + ":" + name, value);
+            }
         }
         return attributes.size() > 1 ? attributes : Map.copyOf(attributes);
     }

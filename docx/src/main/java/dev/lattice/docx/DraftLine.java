@@ -1,0 +1,32 @@
+package dev.lattice.docx;
+
+import dev.lattice.docx.model.Block;
+import dev.lattice.ot.Attributes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One line of an import, which the mappers complete in turn. */
+final class DraftLine {
+    /** A run of the line. Its text may be empty. */
+    static final class Piece {
+        String text;
+        Attributes attributes;
+        /** The cross-references before its text, with spaces between them. */
+        List<Attributes> references = List.of();
+
+        Piece(String text, Attributes attributes) {
+            this.text = text;
+            this.attributes = attributes;
+        }
+    }
+
+    final Block.Paragraph paragraph;
+    final List<Piece> pieces = new ArrayList<>();
+    /** Those of its newline. */
+    Attributes attributes;
+
+    DraftLine(Block.Paragraph paragraph, Attributes attributes) {
+        this.paragraph = paragraph;
+        this.attributes = attributes;
+    }
+}

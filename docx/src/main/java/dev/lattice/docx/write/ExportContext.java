@@ -1,0 +1,60 @@
+package dev.lattice.docx.write;
+
+import dev.lattice.docx.Template;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.ot.Component;
+import dev.lattice.protocol.content.Layout;
+import dev.lattice.protocol.content.Line;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** What the writers of one file share. It reads the content once before they start. */
+final class ExportContext {
+    /** Word's rule for a name. A generated ID has eight characters, and becomes a name that Word hides. */
+    private static final Pattern BOOKMARK_NAME = Pattern.compile("(?!.{8}$)[A-Za-z_]\\w*");
+
+    final Layout layout;
+    final Template template;
+    final StyleSheet styles;
+    final NumberingWriter lists;
+    final Map<String, String> imagePaths = new LinkedHashMap<>();
+    private final Map<String, Integer> sectionEndLines = new HashMap<>();
+    private final Map<String, Integer> bookmarkNumbers = new HashMap<>();
+
+    ExportContext(Iterable<Component> content) {
+        String templateValue = "";
+        for (Component component : content) {
+            templateValue = component.attributes().getString("template");
+        }
+        layout = new Layout(content);
+        template = Template.parseValue(templateValue);
+        styles = new StyleSheet(template);
+        lists = new NumberingWriter(template.getPart("numbering"), styles.getStyles());
+        layout.visitBlocks(block -> {
+            block.visitLines(lists::addLine);
+            if (block instanceof Line line
+                    && line.attributes().hasValue("section")
+                    && line.getNoteId().isEmpty()) {
+                sectionEndLines.put(line.attributes().getString("section"), line.index());
+            }
+        });
+    }
+
+    /** Returns the properties of the section that {@code line} ends, or an absent element. Enter copies a line's attributes, so only the last line with an ID counts. */
+    Element findSection(Line line) {
+        String id = line.attributes().getString("section");
+        return sectionEndLines.getOrDefault(id, -1) == line.index()
+                ? template.getEntry(id).getChild("sectPr")
+                : Element.ABSENT;
+    }
+
+    int getBookmarkNumber(String id) {
+        return bookmarkNumbers.computeIfAbsent(id, key -> bookmarkNumbers.size() + 1);
+    }
+
+    static String getBookmarkName(String id) {
+        return BOOKMARK_NAME.matcher(id).matches() ? id : "_Ref_" + id.replace('-', '_');
+    }
+}

@@ -1,0 +1,204 @@
+package dev.lattice.docx.write;
+
+import dev.lattice.docx.write.ParagraphStyles.ParagraphStyle;
+import dev.lattice.docx.xml.XmlWriter;
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.protocol.content.Layout;
+import dev.lattice.protocol.content.Line;
+import dev.lattice.protocol.content.ObjectKind;
+import java.text.Bidi;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Writes the content of the paragraphs of one part. */
+final class RunWriter {
+    private static final char SOFT_BREAK = '\u2028';
+    private static final int MAX_CACHED_STYLE_COUNT = 1024;
+
+    private record StyleKey(ParagraphStyle paragraph, String block, Attributes attributes, boolean isRightToLeft) {}
+
+    private final ExportContext context;
+    private final XmlWriter xml;
+    private final Relationships relationships;
+    private final NoteWriter notes;
+    private final DrawingWriter drawings;
+    private final Set<String> writtenNoteIds = new HashSet<>();
+    private final Map<StyleKey, String> styleMarkups = new HashMap<>();
+
+    RunWriter(ExportContext context, XmlWriter xml, Relationships relationships, NoteWriter notes, int partIndex) {
+        this.context = context;
+        this.xml = xml;
+        this.relationships = relationships;
+        this.notes = notes;
+        drawings = new DrawingWriter(xml, partIndex);
+    }
+
+    void writeRuns(Line line, ParagraphStyle style) {
+        Map<String, Layout.Bookmark> bookmarks = Layout.listBookmarks(line);
+        bookmarks
+                .keySet()
+                .removeIf(id ->
+                        context.layout.findBookmark(id).orElseThrow().line().index() != line.index());
+        Map<Integer, List<String>> starts = bookmarks.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        id -> context.layout.findBookmark(id).orElseThrow().firstRun()));
+        Map<Integer, List<String>> ends = bookmarks.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        id -> context.layout.findBookmark(id).orElseThrow().endRun()));
+        for (int index = 0; index <= line.runs().size(); index++) {
+            for (String id : starts.getOrDefault(index, List.of())) {
+                xml.appendMarkup("<w:bookmarkStart w:id=\"" + context.getBookmarkNumber(id) + "\" w:name=\""
+                        + ExportContext.getBookmarkName(id) + "\"/>");
+            }
+            for (String id : ends.getOrDefault(index, List.of())) {
+                xml.appendMarkup("<w:bookmarkEnd w:id=\"" + context.getBookmarkNumber(id) + "\"/>");
+            }
+            if (index < line.runs().size()) {
+                writeLinkedRun(line, style, line.runs().get(index));
+            }
+        }
+    }
+
+    /** Writes the start of a field, up to its result. Each run has {@code properties}. */
+    void startField(String instruction, String properties) {
+        writeFieldCharacter("begin", properties);
+        xml.appendMarkup("<w:r>" + properties + "<w:instrText xml:space=\"preserve\"> ")
+                .appendText(instruction)
+                .appendMarkup(" </w:instrText></w:r>");
+        writeFieldCharacter("separate", properties);
+    }
+
+    void writeFieldCharacter(String type, String properties) {
+        xml.appendMarkup("<w:r>" + properties + "<w:fldChar w:fldCharType=\"" + type + "\"/></w:r>");
+    }
+
+    String formatProperties(Line line, ParagraphStyle style, Attributes attributes, boolean isRightToLeft) {
+        if (styleMarkups.size() == MAX_CACHED_STYLE_COUNT) {
+            styleMarkups.clear();
+        }
+        return styleMarkups.computeIfAbsent(
+                new StyleKey(style, line.getBlock(), attributes, isRightToLeft),
+                key -> RunStyles.formatProperties(context, style, key.block, attributes, isRightToLeft));
+    }
+
+    private void writeLinkedRun(Line line, ParagraphStyle style, Component run) {
+        String endTag = "";
+        if (run.attributes().getValue("link") instanceof String link) {
+            Optional<String> id = relationships.addLink(link);
+            if (id.isPresent()) {
+                xml.appendMarkup("<w:hyperlink r:id=\"" + id.get() + "\">");
+                endTag = "</w:hyperlink>";
+            } else {
+                xml.appendMarkup("<w:fldSimple w:instr=\"")
+                        .appendText("HYPERLINK \"" + link.replace("\\", "\\\\").replace("\"", "\\\"") + "\"")
+                        .appendMarkup("\">");
+                endTag = "</w:fldSimple>";
+            }
+        }
+        ObjectKind kind = ObjectKind.fromAttributes(run.attributes());
+        if (kind == ObjectKind.TEXT) {
+            writeDirectedText(line, style, run.attributes(), run.text());
+        } else {
+            for (int count = run.length(); count > 0; count--) {
+                writeObject(line, style, run.attributes(), kind);
+            }
+        }
+        xml.appendMarkup(endTag);
+    }
+
+    private void writeObject(Line line, ParagraphStyle style, Attributes attributes, ObjectKind kind) {
+        String properties = formatProperties(line, style, attributes, false);
+        String value = attributes.getString(kind.getKey());
+        if (kind == ObjectKind.IMAGE) {
+            xml.appendMarkup("<w:r>" + properties);
+            drawings.writeDrawing(
+                    attributes,
+                    context.template.getEntry(attributes.getString("runStyle")).getChild("drawing"),
+                    relationships.addImage(value).orElseThrow());
+            xml.appendMarkup("</w:r>");
+        } else if (kind == ObjectKind.BREAK) {
+            xml.appendMarkup("<w:r>" + properties + "<w:br w:type=\"" + value + "\"/></w:r>");
+        } else if (kind.isNote() && line.getNoteId().isEmpty() && writtenNoteIds.add(value)) {
+            // Word allows one mark for each note, so any other is text.
+            notes.writeMark(xml, context.layout.findNote(value).orElseThrow(), properties);
+        } else {
+            Optional<String> text = context.layout.findObjectText(attributes, line);
+            boolean isField = kind == ObjectKind.REFERENCE && text.isPresent();
+            if (isField) {
+                startField(formatInstruction(attributes), properties);
+            }
+            writeDirectedText(line, style, attributes, text.orElse(Layout.MISSING_REFERENCE_TEXT));
+            if (isField) {
+                writeFieldCharacter("end", properties);
+            }
+        }
+    }
+
+    private static String formatInstruction(Attributes reference) {
+        String name = ExportContext.getBookmarkName(reference.getString("ref"));
+        String numeric = reference.hasValue("refNumeric") ? " \\t" : "";
+        return switch (reference.getString("refForm")) {
+                    case "note" -> "NOTEREF " + name;
+                    // The result keeps the format of the reference, not that of the bookmark.
+                    case "text" -> "REF " + name + " \\* CHARFORMAT";
+                    case "position" -> "REF " + name + " \\p";
+                    case "label" -> "REF " + name + " \\n" + numeric;
+                    case "relative" -> "REF " + name + " \\r" + numeric;
+                    default -> "REF " + name + " \\w" + numeric;
+                }
+                + " \\h";
+    }
+
+    private void writeDirectedText(Line line, ParagraphStyle style, Attributes attributes, String text) {
+        if (!style.isRightToLeft() && !Bidi.requiresBidi(text.toCharArray(), 0, text.length())) {
+            writeRun(text, formatProperties(line, style, attributes, false));
+            return;
+        }
+        // Word orders the runs of a line by their property, not by their characters.
+        var bidi = new Bidi(text, style.isRightToLeft() ? Bidi.DIRECTION_RIGHT_TO_LEFT : Bidi.DIRECTION_LEFT_TO_RIGHT);
+        int start = 0;
+        for (int index = 1; index <= text.length(); index++) {
+            if (index == text.length()
+                    || (bidi.getLevelAt(index) != bidi.getLevelAt(start)
+                            && !Character.isLowSurrogate(text.charAt(index)))) {
+                writeRun(
+                        text.substring(start, index),
+                        formatProperties(line, style, attributes, bidi.getLevelAt(start) % 2 == 1));
+                start = index;
+            }
+        }
+    }
+
+    private void writeRun(String text, String properties) {
+        xml.appendMarkup("<w:r>").appendMarkup(properties);
+        int start = 0;
+        for (int index = 0; index < text.length(); index++) {
+            String markup = switch (text.charAt(index)) {
+                case '\t' -> "<w:tab/>";
+                case SOFT_BREAK -> "<w:br/>";
+                case '\u2011' -> "<w:noBreakHyphen/>";
+                case '\u00AD' -> "<w:softHyphen/>";
+                default -> "";
+            };
+            if (!markup.isEmpty()) {
+                writeText(text.substring(start, index));
+                xml.appendMarkup(markup);
+                start = index + 1;
+            }
+        }
+        writeText(text.substring(start));
+        xml.appendMarkup("</w:r>");
+    }
+
+    private void writeText(String text) {
+        if (!text.isEmpty()) {
+            xml.appendMarkup("<w:t xml:space=\"preserve\">").appendText(text).appendMarkup("</w:t>");
+        }
+    }
+}

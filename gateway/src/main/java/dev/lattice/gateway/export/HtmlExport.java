@@ -1,0 +1,200 @@
+package dev.lattice.gateway.export;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.content.Block;
+import dev.lattice.protocol.content.Layout;
+import dev.lattice.protocol.content.Line;
+import dev.lattice.protocol.content.ObjectKind;
+import dev.lattice.protocol.content.Table;
+import java.io.OutputStream;
+import java.util.List;
+
+/** Renders a document as a standalone HTML page, with clause numbers, and with its notes at the end. */
+final class HtmlExport {
+    private static final int TWIPS_PER_PIXEL = 15;
+
+    /** By {@code data-whole-lines}, the editor tells a paste of the whole file from a phrase, which brings no line format. */
+    private static final String PAGE_HEAD = """
+            <!doctype html>
+            <html data-whole-lines>
+            <head>
+            <meta charset="utf-8">
+            <title>%s</title>
+            <style>
+            body { max-width: 46em; margin: 2em auto; font-family: Georgia, serif; line-height: 1.5; }
+            body > * { overflow-wrap: break-word; }
+            .marker { display: inline-block; min-width: 2em; }
+            </style>
+            </head>
+            <body>
+            """;
+
+    private final Layout layout;
+    private final ExportWriter html;
+
+    private HtmlExport(Layout layout, ExportWriter html) {
+        this.layout = layout;
+        this.html = html;
+    }
+
+    static void writeHtml(String title, ChunkedDelta content, OutputStream output) {
+        ExportWriter html =
+                new ExportWriter(output, ExportWriter.MAX_EXPORT_LENGTH).append(PAGE_HEAD.formatted(escapeHtml(title)));
+        html.setSoftBreak("<br data-soft-break>");
+        var layout = new Layout(content);
+        var export = new HtmlExport(layout, html);
+        layout.visitBody(export::appendBlock);
+        layout.collectNoteBodies().forEach((note, blocks) -> {
+            html.append("<aside id=\"note-" + note.id() + "\" style=\"display:flex;gap:0.5em;font-size:smaller\">")
+                    .append("<p>" + escapeHtml(note.label()) + "</p><div>\n");
+            blocks.forEach(export::appendBlock);
+            html.append("</div></aside>\n");
+        });
+        html.append("</body>\n</html>\n").flush();
+    }
+
+    private void appendBlock(Block block) {
+        if (block instanceof Line line) {
+            appendLine(line);
+        } else if (block instanceof Table table) {
+            appendTable(table);
+        }
+    }
+
+    private void appendTable(Table table) {
+        html.append("<table style=\"border-collapse:collapse;width:100%\">");
+        long totalWidth =
+                table.columnWidths().stream().mapToLong(width -> width).sum();
+        if (!table.columnWidths().contains(0)) {
+            table.columnWidths()
+                    .forEach(width -> html.append("<col style=\"width:" + 100 * width / totalWidth + "%\">"));
+        }
+        for (List<Table.Cell> row : table.rows()) {
+            html.append("\n<tr>");
+            for (Table.Cell cell : row) {
+                if (!cell.isCovered()) {
+                    html.append("<td")
+                            .append(cell.getRowSpan() > 1 ? " rowspan=\"" + cell.getRowSpan() + "\"" : "")
+                            .append(cell.getColumnSpan() > 1 ? " colspan=\"" + cell.getColumnSpan() + "\"" : "")
+                            .append(" style=\"border:1px solid #999;padding:0 0.5em;vertical-align:top\">");
+                    cell.getBlocks().forEach(this::appendBlock);
+                    html.append("</td>");
+                }
+            }
+            html.append("</tr>");
+        }
+        html.append("</table>\n");
+    }
+
+    private void appendLine(Line line) {
+        // The schema allows only fixed values for block, indent and align, so these need no escaping.
+        String tag = switch (line.getBlock()) {
+            case "h1", "h2", "h3", "h4", "h5", "h6" -> line.getBlock();
+            case "quote" -> "blockquote";
+            default -> "p";
+        };
+        // Inline, because Firefox copies no style sheet.
+        String style = "white-space:pre-wrap;"
+                + (line.getIndent() == 0 ? "" : "margin-inline-start:" + 2 * line.getIndent() + "em;")
+                + (line.attributes().getString("align").isEmpty()
+                        ? ""
+                        : "text-align:" + line.attributes().getString("align") + ";");
+        // The editor reads the data attributes of pasted HTML, and drops the marker's text.
+        html.append('<')
+                .append(tag)
+                .append(line.label() == null ? "" : " data-block=\"" + line.getBlock() + "\"")
+                .append(
+                        line.attributes().hasValue("list")
+                                ? formatAttribute("data-list", line.attributes().getString("list"))
+                                : "")
+                .append(line.getIndent() == 0 ? "" : " data-indent=\"" + line.getIndent() + "\"")
+                .append(line.isRightToLeft() ? " dir=\"rtl\"" : "")
+                .append(" style=\"")
+                .append(style)
+                .append("\">");
+        if (!line.getMarker().isEmpty()) {
+            html.append("<span class=\"marker\" data-clause-number>")
+                    .append(escapeHtml(line.getMarker()))
+                    .append(" </span>");
+        }
+        String endTags = "";
+        Component previous = null;
+        for (Component piece : line.runs()) {
+            if (previous == null || !ChunkedDelta.continuesComponent(previous, piece)) {
+                endTags = appendStartTags(html.append(endTags), piece.attributes());
+            }
+            appendPiece(piece, line);
+            previous = piece;
+        }
+        html.append(endTags);
+        // A browser displays no empty last row without a further break.
+        boolean endsInEmptyRow = previous == null || previous.text().endsWith(ExportWriter.SOFT_BREAK);
+        html.append(endsInEmptyRow ? "<br></" : "</").append(tag).append('>');
+        html.append('\n');
+    }
+
+    private void appendPiece(Component piece, Line line) {
+        Attributes attributes = piece.attributes();
+        ObjectKind kind = ObjectKind.fromAttributes(attributes);
+        String markup = switch (kind) {
+            case FOOTNOTE, ENDNOTE ->
+                "<sup><a href=\"#note-" + attributes.getString(kind.getKey()) + "\">"
+                        + escapeHtml(layout.getObjectText(attributes, line)) + "</a></sup>";
+            case REFERENCE -> escapeHtml(layout.getObjectText(attributes, line));
+            case IMAGE ->
+                "<img" + formatAttribute("src", attributes.getString("image"))
+                        + formatAttribute("alt", attributes.getString("alt")) + formatSize(attributes, "width")
+                        + formatSize(attributes, "height") + ">";
+            case BREAK -> "<span style=\"display:block;break-after:" + attributes.getString("break") + "\"></span>";
+            case TEXT -> escapeHtml(piece.text());
+        };
+        for (int count = kind == ObjectKind.TEXT ? 1 : piece.length(); count > 0; count--) {
+            html.append(markup);
+        }
+    }
+
+    private static String formatSize(Attributes attributes, String key) {
+        return attributes.getValue(key) instanceof Integer twips
+                ? formatAttribute(key, Integer.toString(Math.max(1, twips / TWIPS_PER_PIXEL)))
+                : "";
+    }
+
+    /** Returns the matching end tags. */
+    private static String appendStartTags(ExportWriter html, Attributes attributes) {
+        var startTags = new StringBuilder();
+        var endTags = new StringBuilder();
+        attributes.forEach((key, value) -> {
+            String tag = switch (key) {
+                case "bold" -> "strong";
+                case "italic" -> "em";
+                case "underline" -> "u";
+                case "strike" -> "s";
+                case "script" -> "sub".equals(value) ? "sub" : "sup";
+                // The schema restricts links to http:, https: and mailto:.
+                case "link" -> "a" + formatAttribute("href", String.valueOf(value));
+                case "highlight" -> "mark" + formatAttribute("style", "background-color:" + value);
+                case "caps" -> "span" + formatAttribute("style", "text-transform:uppercase");
+                default -> "";
+            };
+            if (!tag.isEmpty()) {
+                startTags.insert(0, "<" + tag + ">");
+                endTags.append("</").append(tag.split(" ", 2)[0]).append('>');
+            }
+        });
+        html.append(startTags.toString());
+        return endTags.toString();
+    }
+
+    private static String formatAttribute(String name, String value) {
+        return " " + name + "=\"" + escapeHtml(value).replace(ExportWriter.SOFT_BREAK, "&#x2028;") + "\"";
+    }
+
+    private static String escapeHtml(String text) {
+        return text.replace("&", "&amp;")
+                .replace("<", "&lt;")
+                .replace(">", "&gt;")
+                .replace("\"", "&quot;");
+    }
+}
