@@ -160,12 +160,9 @@ function alignColumns(rows: readonly (readonly StoredCell[])[]): Column[] | null
   return columns;
 }
 
-/** Text is never hidden. A cell that was added concurrently has no `removed`, and one that was removed twice has either value. */
+/** Text is never hidden. One cell decides, because a cell that was added concurrently has no `removed`. */
 function isRemoved(cells: readonly StoredCell[], kind: "row" | "column"): boolean {
-  return (
-    cells.every(({ isEmpty }) => isEmpty) &&
-    (cells.some(({ attributes }) => attributes.removed === kind) || cells.every(({ attributes }) => attributes.removed))
-  );
+  return cells.every(({ isEmpty }) => isEmpty) && cells.some(({ attributes }) => attributes.removed === kind);
 }
 
 function computeSpans(rows: readonly { cells: Mutable<Cell>[] }[], grid: readonly (StoredCell | undefined)[][]): void {

@@ -11,7 +11,7 @@ const PLACEHOLDER_OR_WORD = /%([1-9])|\p{L}+\.?[ \u00a0]*/gu;
 const DEFAULT_LIST =
   "|decimal,1,,%1|decimal,1,,%1.%2|lowerAlphabetic,1,,(%3)|lowerRoman,1,,(%4)|upperAlphabetic,1,,(%5)" +
   "|upperRoman,1,,(%6)|decimal,1,,(%7)|lowerAlphabetic,1,,(%8)|lowerRoman,1,,(%9)";
-const DEFAULT_BULLETS = "." + "|bullet,1,,•".repeat(LEVEL_COUNT);
+const DEFAULT_BULLETS = "*" + "|bullet,1,,•".repeat(LEVEL_COUNT);
 
 /** The number or bullet before a line. */
 export class Label {

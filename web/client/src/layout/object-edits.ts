@@ -22,7 +22,8 @@ export function insertReference(
     (id) =>
       layout.findBookmark(id) === targetLineIndex && parts.every((part) => part.attributes?.[BOOKMARK_PREFIX + id]),
   );
-  const id = existingId ?? createId();
+  // Word hides a bookmark whose name starts with an underscore.
+  const id = existingId ?? `_${createId()}`;
   const bookmarking = new Delta();
   if (existingId === undefined) {
     const start = layout.getLineStart(targetLineIndex);

@@ -35,7 +35,7 @@ final class ContentMapper {
         var references = new ReferenceMapper(omissions);
         lines.forEach(new RunMapper(template, notes, references, omissions)::mapLine);
         notes.trimBodies(lines);
-        references.resolveReferences(lines);
+        references.resolveReferences(lines, document.templateParts());
         addLargeValues(lines, template, omissions);
         var mapper = new ContentMapper(meter);
         visitPieces(lines, mapper::appendText);

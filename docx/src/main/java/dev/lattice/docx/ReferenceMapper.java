@@ -35,6 +35,7 @@ final class ReferenceMapper {
     private static final Set<String> STATIC_REFERENCES =
             Set.of("REF", "PAGEREF", "NOTEREF", "STYLEREF", "TOC", "TOA", "INDEX");
     private static final Pattern VALID_ID = Pattern.compile("\\w{1,32}");
+    private static final Pattern HEADER_REFERENCE = Pattern.compile("REF +(\\w{1,32})\\b");
     /** Word puts directional marks around a number. */
     private static final Pattern DIRECTIONAL_MARKS = Pattern.compile("[\u200E\u200F]");
 
@@ -182,7 +183,8 @@ final class ReferenceMapper {
     }
 
     /** Adds the bookmarks, and replaces the results for which the layout has a text. */
-    void resolveReferences(List<DraftLine> lines) {
+    void resolveReferences(List<DraftLine> lines, List<Element> templateParts) {
+        templateParts.stream().filter(part -> part.name().equals("part")).forEach(this::keepHeaderBookmarks);
         openFields.forEach(open -> reportField(open.field.type()));
         Set<Piece> resultPieces = new HashSet<>();
         candidates.forEach(
@@ -212,6 +214,23 @@ final class ReferenceMapper {
         }
     }
 
+    /** The fields of a header or a footer stay as they are, so their bookmarks keep their names. */
+    private void keepHeaderBookmarks(Element part) {
+        var instructions = new StringBuilder();
+        part.replaceAll(element -> {
+            instructions.append(element.name().equals("instrText") ? element.text() : element.getAttribute("instr"));
+            instructions.append(element.name().startsWith("fld") ? " " : "");
+            return element;
+        });
+        HEADER_REFERENCE.matcher(instructions).results().forEach(match -> {
+            String name = match.group(1).toLowerCase(Locale.ROOT);
+            Range range = bookmarks.get(name);
+            if (range != null && usedNames.add(name)) {
+                markPieces(range.getPieces().isEmpty() ? range.line.pieces : range.getPieces(), match.group(1));
+            }
+        });
+    }
+
     /**
      * Returns the ID of the candidate's bookmark, or the empty string. All references to a line's number share one bookmark on its
      * whole text, which lasts while any of that does.
@@ -236,7 +255,7 @@ final class ReferenceMapper {
         }
         usedNames.add(name);
         return lineBookmarkIds.computeIfAbsent(range.line, target -> {
-            String lineId = ElementWriter.computeId(Element.createProperty("line", range.name));
+            String lineId = "_" + ElementWriter.computeId(Element.createProperty("line", range.name));
             if (target.pieces.stream().allMatch(piece -> piece.text.isEmpty())) {
                 target.attributes = target.attributes.with(Layout.BOOKMARK_PREFIX + lineId, true);
             }

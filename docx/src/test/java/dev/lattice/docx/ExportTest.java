@@ -1,16 +1,12 @@
 package dev.lattice.docx;
 
+import static dev.lattice.docx.TestFile.exportContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lattice.docx.write.DocxExport;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
-import dev.lattice.protocol.codec.ByteChunks;
-import dev.lattice.protocol.codec.ChunkedDelta;
-import dev.lattice.protocol.codec.DeltaCodec;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
@@ -46,6 +42,10 @@ class ExportTest {
             List.of(true),
             "strike",
             List.of(true),
+            "caps",
+            List.of(true),
+            "highlight",
+            List.of("#ffff00", "#123abc"),
             "script",
             List.of("sub", "super"),
             "link",
@@ -121,16 +121,13 @@ class ExportTest {
         return attributes;
     }
 
+    /** The import names the lists that the export has defined for the default numbering. */
     private static void assertRoundTrip(Delta content) {
-        DocxImport result = DocxImport.convertFile(exportContent(content), byteCount -> {});
+        DocxImport result = TestFile.importExport(content);
 
-        assertThat(TestFile.decodeContent(result)).isEqualTo(content);
-        assertThat(result.omissions()).containsOnlyKeys(Omission.STYLES);
-    }
-
-    private static byte[] exportContent(Delta content) {
-        var output = new ByteArrayOutputStream();
-        DocxExport.writeFile(new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))), output);
-        return output.toByteArray();
+        assertThat(TestFile.removeAttributes(TestFile.decodeDisplayedContent(result), "list"))
+                .isEqualTo(content);
+        assertThat(TestFile.renderLines(result)).isEqualTo(LayoutRenderer.renderBlocks(content));
+        assertThat(result.omissions()).isEmpty();
     }
 }

@@ -1,5 +1,7 @@
 package dev.lattice.docx;
 
+import static dev.lattice.docx.TestFile.createLevel;
+import static dev.lattice.docx.TestFile.createList;
 import static dev.lattice.docx.TestFile.createParagraph;
 import static dev.lattice.docx.TestFile.renderLines;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +19,7 @@ class NumberingImportTest {
             + createLevel(2, "lowerLetter", "(%3)", "");
 
     @Test
-    void keepsNumbersAutomaticIfLatticeShowsTheSameLabels() {
+    void keepsNumbersAutomatic() {
         DocxImport result = importItems(createList(1, CLAUSE_LEVELS), "1:0 1:1 1:2 1:2 1:0 1:2");
 
         assertThat(renderLines(result)).containsExactly("[1]", "[1.1]", "[(a)]", "[(b)]", "[2]", "[(a)]");
@@ -25,13 +27,13 @@ class NumberingImportTest {
     }
 
     @Test
-    void writesAllLabelsOfAListAsTextIfOneDiffers() {
+    void countsEachListByItself() {
         DocxImport result = importItems(
                 createList(1, CLAUSE_LEVELS + createLevel(3, "upperLetter", "%4.", "")) + createList(2, CLAUSE_LEVELS),
                 "1:0 1:1 1:3 2:0 2:1");
 
-        assertThat(renderLines(result)).containsExactly("1\t", "1.1\t", "A.\t", "[1]", "[1.1]");
-        assertThat(result.omissions()).containsEntry(Omission.NUMBERING, 3);
+        assertThat(renderLines(result)).containsExactly("[1]", "[1.1]", "[A.]", "[1]", "[1.1]");
+        assertThat(result.omissions()).isEmpty();
     }
 
     @Test
@@ -43,7 +45,7 @@ class NumberingImportTest {
                 """.formatted(createLevel(0, "upperRoman", "Part %1", ""));
 
         assertThat(readLabels(numbering, "1:0 2:0 1:0 3:0 3:0 1:0 0:0 9:0"))
-                .containsExactly("1.", "Part II", "3.", "7.", "8.", "9.", "", "");
+                .containsExactly("[1.]", "[Part II]", "[3.]", "[7.]", "[8.]", "[9.]", "", "");
     }
 
     @Test
@@ -56,7 +58,8 @@ class NumberingImportTest {
                         + createLevel(3, "decimal", "%4)", "<lvlRestart @val='0'/>"));
 
         assertThat(readLabels(numbering, "1:1 1:2 1:3 1:1 1:2 1:0 1:2 1:3"))
-                .containsExactly("Section 1.01", "(a)", "1)", "Section 1.02", "(b)", "Article II", "(a)", "2)");
+                .containsExactly(
+                        "[Section 1.01]", "[(a)]", "[1)]", "[Section 1.02]", "[(b)]", "[Article II]", "[(a)]", "[2)]");
     }
 
     @Test
@@ -81,7 +84,7 @@ class NumberingImportTest {
                         .withPart("numbering", numbering)
                         .withPart("styles", styles)
                         .importFile()))
-                .containsExactly("1.\tx", "(i) x", "(ii) x", "x", "2.\tx");
+                .containsExactly("[1.]x", "[(i)]x", "[(ii)]x", "x", "[2.]x");
     }
 
     @ParameterizedTest
@@ -97,7 +100,9 @@ class NumberingImportTest {
 
         DocxImport result = importItems(createList(1, level), "1:0");
 
-        assertThat(renderLines(result)).containsExactly(expectedLabel + ".\t");
+        // The schema has no start of over five digits.
+        assertThat(renderLines(result))
+                .containsExactly(start > 99_999 ? expectedLabel + ".\t" : "[" + expectedLabel + ".]");
         assertThat(result.omissions().containsKey(Omission.APPROXIMATE_NUMBERS)).isEqualTo(isApproximate);
     }
 
@@ -107,7 +112,7 @@ class NumberingImportTest {
         String numbering =
                 createList(1, createLevel(0, "bullet", "\uF0A7", font) + createLevel(1, "bullet", "\uF0FE", font));
 
-        assertThat(readLabels(numbering, "1:0 1:1")).containsExactly("[•]", "☑");
+        assertThat(readLabels(numbering, "1:0 1:1")).containsExactly("[▪]", "[☑]");
     }
 
     @Test
@@ -134,9 +139,20 @@ class NumberingImportTest {
     }
 
     @Test
-    void writesASecondListAsTextIfLatticeWouldContinueTheFirst() {
-        assertThat(readLabels(createList(1, CLAUSE_LEVELS) + createList(2, CLAUSE_LEVELS), "1:0 1:0 2:0 2:1"))
-                .containsExactly("[1]", "[2]", "1", "1.1");
+    void keepsAListAutomaticAroundADeletedParagraph() {
+        String body = createItem("1:0", "") + createItem("1:0", "<del/>") + createItem("1:0", "");
+
+        assertThat(renderLines(new TestFile(body)
+                        .withPart("numbering", createList(1, CLAUSE_LEVELS))
+                        .importFile()))
+                .containsExactly("[1]", "2\t", "[2]");
+    }
+
+    @Test
+    void countsALevelThatHasNoLabel() {
+        String numbering = createList(1, createLevel(0, "none", "", "") + createLevel(1, "lowerLetter", "(%2)", ""));
+
+        assertThat(readLabels(numbering, "1:1 1:1 1:0 1:1")).containsExactly("[(a)]", "[(b)]", "[]", "[(a)]");
     }
 
     @Test
@@ -167,15 +183,5 @@ class NumberingImportTest {
     private static String createItem(String item, String markProperties) {
         return "<p><pPr><numPr><ilvl @val='%s'/><numId @val='%s'/></numPr><rPr>%s</rPr></pPr></p>"
                 .formatted(item.split(":")[1], item.split(":")[0], markProperties);
-    }
-
-    private static String createList(int id, String levels) {
-        return "<abstractNum @abstractNumId='%1$d'>%2$s</abstractNum><num @numId='%1$d'><abstractNumId @val='%1$d'/></num>"
-                .formatted(id, levels);
-    }
-
-    private static String createLevel(int index, String format, String pattern, String properties) {
-        return "<lvl @ilvl='%d'><start @val='1'/><numFmt @val='%s'/><lvlText @val='%s'/>%s</lvl>"
-                .formatted(index, format, pattern, properties);
     }
 }

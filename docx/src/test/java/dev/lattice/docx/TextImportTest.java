@@ -1,8 +1,9 @@
 package dev.lattice.docx;
 
+import static dev.lattice.docx.TestFile.createField;
 import static dev.lattice.docx.TestFile.createParagraph;
 import static dev.lattice.docx.TestFile.createRun;
-import static dev.lattice.docx.TestFile.decodeContent;
+import static dev.lattice.docx.TestFile.decodeDisplayedContent;
 import static dev.lattice.docx.TestFile.renderLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,17 +49,11 @@ class TextImportTest {
                         "Acme",
                         Omission.FORM_CONTROLS),
                 Arguments.of(createRun("Pay") + createRun("<vanish/>", " nothing"), "Pay", Omission.HIDDEN_TEXT),
-                Arguments.of(createRun("<caps/>", "as is"), "AS IS", Omission.CAPITALS),
-                Arguments.of(createRun("<highlight @val='yellow'/>", "Fee"), "Fee", Omission.HIGHLIGHTING),
                 Arguments.of(
                         createRun("<rFonts @ascii='Symbol'/>", "£ m")
                                 + "<r><sym @font='Symbol' @char='F0B3'/><sym @font='Other' @char='F041'/></r>",
                         "≤ μ≥\uFFFD",
                         Omission.SYMBOLS),
-                Arguments.of(
-                        "<r><t>a</t><br @type='page'/><t> b </t><noBreakHyphen/><tab/></r>",
-                        "a\u2028b\u2011\t",
-                        Omission.PAGE_BREAKS),
                 Arguments.of(
                         "<r><t>See</t><mc:AlternateContent><mc:Choice><drawing>" + box
                                 + "</drawing></mc:Choice><mc:Fallback><pict>" + box
@@ -85,8 +80,8 @@ class TextImportTest {
     void keepsDisplayedTextAndReportsTheConstruct(String xml, String expectedText, Omission expectedOmission) {
         DocxImport result = new TestFile("<p>" + xml + "</p>").importFile();
 
-        assertThat(decodeContent(result).getInsertedText()).isEqualTo(expectedText + "\n");
-        assertThat(result.omissions()).isEqualTo(Map.of(expectedOmission, 1, Omission.STYLES, 1));
+        assertThat(decodeDisplayedContent(result).getInsertedText()).isEqualTo(expectedText + "\n");
+        assertThat(result.omissions()).isEqualTo(Map.of(expectedOmission, 1));
     }
 
     @Test
@@ -96,12 +91,13 @@ class TextImportTest {
                                 + "<tbl><tr><trPr><del/></trPr><tc>" + createParagraph("", "Row") + "</tc></tr></tbl>")
                 .importFile();
 
-        assertThat(decodeContent(result))
+        assertThat(decodeDisplayedContent(result))
                 .isEqualTo(Delta.builder()
                         .insert("30", Attributes.of("strike", true))
                         .insert("60", Attributes.of("underline", true))
                         .insert("\n")
                         .insert("Row", Attributes.of("strike", true))
+                        .insert("\n", Attributes.of("cell", "t1/0/0"))
                         .insert("\n")
                         .build());
         assertThat(result.omissions()).containsEntry(Omission.TRACKED_CHANGES, 3);
@@ -117,7 +113,8 @@ class TextImportTest {
         String body = "<p><pPr><pStyle @val='Term'/></pPr>" + createRun("a") + createRun("<rStyle @val='Strong'/>", "b")
                 + createRun("<rStyle @val='Strong'/><b/>", "c") + createRun("<b @val='false'/>", "d") + "</p>";
 
-        assertThat(decodeContent(new TestFile(body).withPart("styles", styles).importFile()))
+        assertThat(decodeDisplayedContent(
+                        new TestFile(body).withPart("styles", styles).importFile()))
                 .isEqualTo(Delta.builder()
                         .insert("a", BOLD)
                         .insert("b")
@@ -132,7 +129,7 @@ class TextImportTest {
         String body = "<p><hyperlink r:id='a' @anchor='fees'>" + createRun("a") + "</hyperlink>"
                 + createField("HYPERLINK \\o \"Tip\" \"MAILTO:a%40b\"", createRun("b")) + "</p>";
 
-        assertThat(decodeContent(new TestFile(body)
+        assertThat(decodeDisplayedContent(new TestFile(body)
                         .withLink("a", "https://example.com/{a}|ü")
                         .importFile()))
                 .isEqualTo(Delta.builder()
@@ -143,48 +140,25 @@ class TextImportTest {
     }
 
     @Test
-    void keepsColumnsInARowAndParagraphsWithTheirCell() {
-        String body = "<tbl><tr><tc><tcPr><gridSpan @val='2'/></tcPr>" + createParagraph("", "Fee")
-                + "</tc><tc><p/></tc><sdt><sdtContent><tc>"
-                + createParagraph("", "100") + "</tc></sdtContent></sdt></tr><tr><tc>" + createParagraph("", "Seller")
-                + createParagraph("", "Ann")
-                + "</tc><tc>" + createParagraph("", "Buyer") + "<tbl><tr><tc>" + createParagraph("", "Bo")
-                + "</tc></tr></tbl></tc></tr></tbl>";
+    void keepsCapitalsHighlightsAndBreaks() {
+        String body = "<p>" + createRun("<caps/>", "as is") + createRun("<highlight @val='yellow'/>", "a")
+                + createRun("<shd @val='clear' @fill='D9E2F3'/>", "b") + createRun("<shd @fill='FFFFFF'/>", "c")
+                + "<r><br @type='page'/><t> d </t><noBreakHyphen/><tab/><br @type='column'/></r></p>";
 
         DocxImport result = new TestFile(body).importFile();
 
-        assertThat(renderLines(result)).containsExactly("Fee\t\t\t100", "Seller", "Ann", "Buyer", "Bo");
-        assertThat(result.omissions()).containsEntry(Omission.TABLES, 2);
-    }
-
-    @Test
-    void numbersNotesInOrderOfReferenceAndReportsSections() {
-        String body = """
-                <p><r><t>a</t><footnoteReference @id='9'/><t>b</t><endnoteReference @id='2'/><footnoteReference @id='2'/></r></p>
-                <sectPr><headerReference r:id='header'/><footerReference r:id='footer'/><footnotePr><numStart @val='5'/></footnotePr></sectPr>
-                """;
-        String note = "<%1$s @id='%2$d'><p><r><%1$sRef/><tab/><t>%3$s</t></r></p></%1$s>";
-
-        DocxImport result = new TestFile(body)
-                .withPart("footnotes", note.formatted("footnote", 2, "Second") + note.formatted("footnote", 9, "First"))
-                .withPart("endnotes", note.formatted("endnote", 2, "Last"))
-                .withPart("header", createParagraph("", "Draft"))
-                .withPart("footer", "<p/>")
-                .importFile();
-
-        assertThat(renderLines(result)).containsExactly("a5bi6", "5\tFirst", "6\tSecond", "i\tLast");
-        assertThat(result.omissions())
-                .isEqualTo(Map.of(
-                        Omission.FOOTNOTES,
-                        2,
-                        Omission.ENDNOTES,
-                        1,
-                        Omission.HEADERS,
-                        1,
-                        Omission.SECTIONS,
-                        1,
-                        Omission.STYLES,
-                        1));
+        assertThat(decodeDisplayedContent(result))
+                .isEqualTo(Delta.builder()
+                        .insert("as is", Attributes.of("caps", true))
+                        .insert("a", Attributes.of("highlight", "#ffff00"))
+                        .insert("b", Attributes.of("highlight", "#d9e2f3"))
+                        .insert("c")
+                        .insert("\uFFFC", Attributes.of("break", "page"))
+                        .insert("d\u2011\t")
+                        .insert("\uFFFC", Attributes.of("break", "column"))
+                        .insert("\n")
+                        .build());
+        assertThat(result.omissions()).isEmpty();
     }
 
     @Test
@@ -224,7 +198,7 @@ class TextImportTest {
         file.withReplacement(xml -> xml.replaceAll(
                 "schemas.openxmlformats.org/(wordprocessingml|officeDocument)/2006", "purl.oclc.org/ooxml/$1"));
 
-        assertThat(decodeContent(file.importFile())).isEqualTo(expected);
+        assertThat(decodeDisplayedContent(file.importFile())).isEqualTo(expected);
     }
 
     @Test
@@ -232,12 +206,6 @@ class TextImportTest {
         String manual = Files.readString(Path.of("..", "docs", "docx.md"));
 
         assertThat(Omission.values()).allMatch(omission -> manual.contains("`" + omission.getCode() + "`"));
-    }
-
-    private static String createField(String instruction, String result) {
-        return "<r><fldChar @fldCharType='begin'/><instrText>" + instruction
-                + "</instrText><fldChar @fldCharType='separate'/></r>" + result
-                + "<r><fldChar @fldCharType='end'/></r>";
     }
 
     private static String createFormField(String type, String data) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 
 class DocxRoutesTest {
     private static final String PATH = "/v1/documents/imported";
+    private static final String CONTENT_START = "{\"content\":{\"ops\":[{\"insert\":\"Pay 100\"},{\"insert\":\"\\n\",";
 
     private final GatewayFixture fixture = new GatewayFixture();
     private final MemoryBudget budget = new MemoryBudget(16 << 20);
@@ -34,22 +35,28 @@ class DocxRoutesTest {
                     .createQueues(fixture.gatewayProcess, fixture.gatewayProcess.createExecutor()));
 
     @Test
-    void importsAFileAndExportsTheSameBytes() {
+    void importsAFileAndExportsTheSameBytesEachTime() {
         byte[] file = createFile("Pay 100\n");
 
         assertThat(readText(sendRequest("PUT", PATH, Map.of(), file)))
-                .startsWith(
-                        "{\"id\":\"imported\",\"seq\":1,\"omissions\":[{\"code\":\"styles\",\"count\":1,\"message\":");
+                .isEqualTo("{\"id\":\"imported\",\"seq\":1,\"omissions\":[]}");
         ApiResponse export = sendRequest("GET", PATH + "/export", Map.of("format", List.of("docx")), new byte[0]);
 
         assertThat(export.contentType()).isEqualTo(DocxFormat.MEDIA_TYPE);
-        assertThat(export.body().joinChunks()).isEqualTo(file);
+        assertThat(readText(sendRequest(
+                        "POST", PATH + "/convert", Map.of(), export.body().joinChunks())))
+                .startsWith(CONTENT_START);
+        assertThat(sendRequest("GET", PATH + "/export", Map.of("format", List.of("docx")), new byte[0])
+                        .body()
+                        .joinChunks())
+                .isEqualTo(export.body().joinChunks());
     }
 
     @Test
     void convertsAFileWithoutStoringIt() {
         assertThat(readText(sendRequest("POST", PATH + "/convert", Map.of(), createFile("Pay 100\n"))))
-                .startsWith("{\"content\":{\"ops\":[{\"insert\":\"Pay 100\\n\"}]},\"omissions\":[");
+                .startsWith(CONTENT_START)
+                .endsWith("\"omissions\":[]}");
         assertThat(sendRequest("GET", PATH, Map.of(), new byte[0]).status()).isEqualTo(404);
     }
 

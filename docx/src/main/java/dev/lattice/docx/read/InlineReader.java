@@ -2,6 +2,7 @@ package dev.lattice.docx.read;
 
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.model.Inline;
+import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
 import dev.lattice.docx.model.WordDocument.NoteId;
 import dev.lattice.docx.read.Styles.RunStyle;
@@ -9,6 +10,7 @@ import dev.lattice.docx.read.Styles.Style;
 import dev.lattice.docx.xml.Element;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -86,10 +88,7 @@ final class InlineReader {
             switch (child.name()) {
                 case "t", "delText" -> {
                     boolean preservesSpace = child.getAttribute("xml:space").equals("preserve");
-                    addText(
-                            decodeText(
-                                    preservesSpace ? child.text() : child.text().trim(), style.fontName()),
-                            style);
+                    readText(preservesSpace ? child.text() : child.text().trim(), style);
                 }
                 case "instrText" -> fields.tryAppendInstruction(child.text());
                 case "fldChar" -> readFieldCharacter(child, style);
@@ -106,7 +105,7 @@ final class InlineReader {
                 case "sym" -> {
                     String code = child.getAttribute("char");
                     int value = code.matches("\\p{XDigit}{1,6}") ? Integer.parseInt(code, 16) : -1;
-                    addText(Symbols.decodeSymbol(value, child.getAttribute("font"), context.omissions()), style);
+                    addSymbol(value, child.getAttribute("font"), style);
                 }
                 case "footnoteReference", "endnoteReference" -> readNoteReference(child, style);
                 case "commentReference" -> context.omissions().addOmission(Omission.COMMENTS);
@@ -124,6 +123,36 @@ final class InlineReader {
                 default -> readInline(child, revisions);
             }
         }
+    }
+
+    private void readText(String text, RunStyle style) {
+        if (!style.hasSymbolFont()) {
+            addText(decodeText(text, ""), style);
+            return;
+        }
+        text.codePoints().forEach(code -> {
+            if (Symbols.isFontCode(code)) {
+                addSymbol(code, style.fontName(), style);
+            } else {
+                addText(decodeText(Character.toString(code), ""), style);
+            }
+        });
+    }
+
+    /** Adds the character that a font shows for {@code code}. Its properties get a {@code sym}, from which an export restores the code. */
+    private void addSymbol(int code, String fontName, RunStyle style) {
+        String text = Symbols.decodeSymbol(code, fontName, context.omissions());
+        RunFormat format = style.format();
+        List<Element> properties = new ArrayList<>(format.properties().children());
+        properties.add(Element.create(
+                "sym", Map.of("font", fontName, "char", "%04X".formatted(code), "text", text), List.of()));
+        Element retained = context.retainElement(format.properties().withChildren(properties));
+        addText(
+                text,
+                new RunStyle(
+                        new RunFormat(format.effects(), format.inheritedEffects(), format.highlight(), retained),
+                        style.fontName(),
+                        style.language()));
     }
 
     private void readFieldCharacter(Element character, RunStyle style) {

@@ -97,7 +97,11 @@ public final class Styles {
     public record Style(String name, Properties paragraph, Properties run, List<String> numberedStyleIds) {}
 
     /** The format of a run, with the properties that its text depends on. */
-    public record RunStyle(RunFormat format, String fontName, String language) {}
+    public record RunStyle(RunFormat format, String fontName, String language) {
+        public boolean hasSymbolFont() {
+            return Symbols.isSymbolFont(fontName);
+        }
+    }
 
     private final MemoryMeter meter;
     private final Map<String, Element> definitions = new HashMap<>();

@@ -22,10 +22,19 @@ final class Symbols {
 
     private Symbols() {}
 
+    /** Returns whether a symbol font shows a symbol of its own for {@code code}. */
+    static boolean isFontCode(int code) {
+        return code > ' ' && (code <= 0xFF || (Character.isBmpCodePoint(code) && isPrivateByte((char) code)));
+    }
+
+    static boolean isSymbolFont(String fontName) {
+        return fontName.equalsIgnoreCase("symbol") || DINGBATS.containsKey(fontName.toLowerCase(Locale.ROOT));
+    }
+
     /** Also replaces the control characters, which Word displays as spaces at most. */
     static String decodeText(String text, String fontName, Omissions omissions) {
         String font = fontName.length() > 16 ? "" : fontName.toLowerCase(Locale.ROOT);
-        boolean isSymbolFont = font.equals("symbol") || DINGBATS.containsKey(font);
+        boolean isSymbolFont = isSymbolFont(font);
         char[] units = text.toCharArray();
         for (int index = 0; index < units.length; index++) {
             char unit = units[index];

@@ -80,7 +80,7 @@ final class BlockWriter {
             if (!continuesField) {
                 runs.startField(instruction, "");
             }
-            runs.writeRuns(line, style);
+            runs.writeContentsEntry(line, style);
             pendingEntry = line;
         } else {
             writeBlock(block);

@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 
 /** What the writers of one file share. It reads the content once before they start. */
 final class ExportContext {
-    /** Word's rule for a name. A generated ID has eight characters, and becomes a name that Word hides. */
-    private static final Pattern BOOKMARK_NAME = Pattern.compile("(?!.{8}$)[A-Za-z_]\\w*");
+    /** Word's rule for a name. Any other ID becomes a name that Word hides. */
+    private static final Pattern BOOKMARK_NAME = Pattern.compile("[A-Za-z_]\\w*");
 
     final Layout layout;
     final Template template;

@@ -3,6 +3,7 @@ package dev.lattice.docx.write;
 import dev.lattice.docx.model.HighlightColors;
 import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.ElementWriter;
@@ -15,6 +16,8 @@ import java.util.Set;
 
 /** Derives the properties of a run: the direct formatting of the source, with whatever makes Word show the run's attributes. */
 final class RunStyles {
+    private static final String SYMBOL_FONT = "Segoe UI Symbol";
+
     private RunStyles() {}
 
     /** Returns the markup of the {@code rPr}, which may be empty. */
@@ -25,7 +28,7 @@ final class RunStyles {
             Attributes attributes,
             boolean isRightToLeft) {
         Element entry = context.template.getEntry(attributes.getString("runStyle"));
-        Element source = entry.isPresent() ? entry.getChild("rPr") : paragraph.runProperties();
+        Element source = getSourceProperties(context, paragraph, attributes);
         var properties = new PropertyList("rPr", source);
         boolean isLink = attributes.hasValue("link");
         String linkStyleId = context.styles.findStyleId("hyperlink");
@@ -37,14 +40,16 @@ final class RunStyles {
             properties.setAttributes("rtl", Map.of());
         }
         Style style = paragraph.style();
-        RunFormat shown = context.styles
-                .getStyles()
-                .resolveRun(style, Set.of(), properties.toElement())
-                .format();
+        RunStyle resolved = context.styles.getStyles().resolveRun(style, Set.of(), properties.toElement());
+        // The import has replaced the codes of such a font by the characters that it shows for them.
+        if (resolved.hasSymbolFont()) {
+            properties.setAttributes("rFonts", Map.of("ascii", SYMBOL_FONT, "hAnsi", SYMBOL_FONT));
+        }
+        RunFormat shown = resolved.format();
         for (Effect effect : Effect.values()) {
-            boolean isExpected =
-                    hasEffect(attributes, effect) || (shown.hasEffect(effect) && effect.isImplied(block, isLink));
-            if (isExpected != shown.hasEffect(effect)) {
+            boolean isExpected = hasEffect(attributes, effect);
+            // An effect that the editor shows by itself stays as the style has it, unless the run has it too.
+            if (effect.isImplied(block, isLink) ? isExpected : isExpected != shown.hasEffect(effect)) {
                 setEffect(properties, effect, isExpected, attributes);
             }
         }
@@ -55,6 +60,12 @@ final class RunStyles {
                     !shown.highlight().isEmpty());
         }
         return XmlWriter.formatFragment(xml -> ElementWriter.writeElement(xml, properties.toElement()));
+    }
+
+    static Element getSourceProperties(
+            ExportContext context, ParagraphStyles.ParagraphStyle paragraph, Attributes attributes) {
+        Element entry = context.template.getEntry(attributes.getString("runStyle"));
+        return entry.isPresent() ? entry.getChild("rPr") : paragraph.runProperties();
     }
 
     private static boolean hasEffect(Attributes attributes, Effect effect) {

@@ -1,6 +1,7 @@
 package dev.lattice.docx.write;
 
 import dev.lattice.docx.write.ParagraphStyles.ParagraphStyle;
+import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.XmlWriter;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
@@ -30,6 +31,7 @@ final class RunWriter {
     private final DrawingWriter drawings;
     private final Set<String> writtenNoteIds = new HashSet<>();
     private final Map<StyleKey, String> styleMarkups = new HashMap<>();
+    private boolean isInContents;
 
     RunWriter(ExportContext context, XmlWriter xml, Relationships relationships, NoteWriter notes, int partIndex) {
         this.context = context;
@@ -37,6 +39,13 @@ final class RunWriter {
         this.relationships = relationships;
         this.notes = notes;
         drawings = new DrawingWriter(xml, partIndex);
+    }
+
+    /** Writes an entry of a table of contents. LibreOffice drops a REF field there, so a reference is a link, as in Word's entries. */
+    void writeContentsEntry(Line line, ParagraphStyle style) {
+        isInContents = true;
+        writeRuns(line, style);
+        isInContents = false;
     }
 
     void writeRuns(Line line, ParagraphStyle style) {
@@ -102,7 +111,13 @@ final class RunWriter {
             }
         }
         ObjectKind kind = ObjectKind.fromAttributes(run.attributes());
-        if (kind == ObjectKind.TEXT) {
+        Element symbol =
+                RunStyles.getSourceProperties(context, style, run.attributes()).getChild("sym");
+        if (kind == ObjectKind.TEXT
+                && symbol.isPresent()
+                && symbol.getAttribute("char").matches("\\p{XDigit}{4}")) {
+            writeSymbols(line, style, run, symbol);
+        } else if (kind == ObjectKind.TEXT) {
             writeDirectedText(line, style, run.attributes(), run.text());
         } else {
             for (int count = run.length(); count > 0; count--) {
@@ -110,6 +125,19 @@ final class RunWriter {
             }
         }
         xml.appendMarkup(endTag);
+    }
+
+    /** Writes the character that {@code symbol} was imported as with the code and the font of the source. */
+    private void writeSymbols(Line line, ParagraphStyle style, Component run, Element symbol) {
+        run.text().codePoints().mapToObj(Character::toString).forEach(text -> {
+            if (text.equals(symbol.getAttribute("text"))) {
+                xml.appendMarkup("<w:r>" + formatProperties(line, style, run.attributes(), false) + "<w:sym w:font=\"")
+                        .appendText(symbol.getAttribute("font"))
+                        .appendMarkup("\" w:char=\"" + symbol.getAttribute("char") + "\"/></w:r>");
+            } else {
+                writeDirectedText(line, style, run.attributes(), text);
+            }
+        });
     }
 
     private void writeObject(Line line, ParagraphStyle style, Attributes attributes, ObjectKind kind) {
@@ -129,12 +157,15 @@ final class RunWriter {
             notes.writeMark(xml, context.layout.findNote(value).orElseThrow(), properties);
         } else {
             Optional<String> text = context.layout.findObjectText(attributes, line);
-            boolean isField = kind == ObjectKind.REFERENCE && text.isPresent();
-            if (isField) {
+            if (kind != ObjectKind.REFERENCE || text.isEmpty()) {
+                writeDirectedText(line, style, attributes, text.orElse(Layout.MISSING_REFERENCE_TEXT));
+            } else if (isInContents) {
+                xml.appendMarkup("<w:hyperlink w:anchor=\"" + ExportContext.getBookmarkName(value) + "\">");
+                writeDirectedText(line, style, attributes, text.get());
+                xml.appendMarkup("</w:hyperlink>");
+            } else {
                 startField(formatInstruction(attributes), properties);
-            }
-            writeDirectedText(line, style, attributes, text.orElse(Layout.MISSING_REFERENCE_TEXT));
-            if (isField) {
+                writeDirectedText(line, style, attributes, text.get());
                 writeFieldCharacter("end", properties);
             }
         }

@@ -1,5 +1,7 @@
 package dev.lattice.gateway.export;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.protocol.codec.ChunkedDelta;
@@ -10,10 +12,14 @@ import dev.lattice.protocol.content.ObjectKind;
 import dev.lattice.protocol.content.Table;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Renders a document as a standalone HTML page, with clause numbers, and with its notes at the end. */
 final class HtmlExport {
     private static final int TWIPS_PER_PIXEL = 15;
+    private static final Pattern LINE_KEYS = Pattern.compile("list|note|bookmark:.*");
+    private static final Pattern INLINE_KEYS = Pattern.compile("highlight|caps|bookmark:.*");
+    private static final Pattern OBJECT_KEYS = Pattern.compile("ref.*|.*note|note.*|break");
 
     /** By {@code data-whole-lines}, the editor tells a paste of the whole file from a phrase, which brings no line format. */
     private static final String PAGE_HEAD = """
@@ -47,8 +53,9 @@ final class HtmlExport {
         var export = new HtmlExport(layout, html);
         layout.visitBody(export::appendBlock);
         layout.collectNoteBodies().forEach((note, blocks) -> {
-            html.append("<aside id=\"note-" + note.id() + "\" style=\"display:flex;gap:0.5em;font-size:smaller\">")
-                    .append("<p>" + escapeHtml(note.label()) + "</p><div>\n");
+            html.append("<aside id=\"note-" + note.id()
+                            + "\" style=\"display:flex;gap:0.5em;align-items:baseline;font-size:smaller\">")
+                    .append("<span data-clause-number>" + escapeHtml(note.label()) + "</span><div>\n");
             blocks.forEach(export::appendBlock);
             html.append("</div></aside>\n");
         });
@@ -105,10 +112,8 @@ final class HtmlExport {
         html.append('<')
                 .append(tag)
                 .append(line.label() == null ? "" : " data-block=\"" + line.getBlock() + "\"")
-                .append(
-                        line.attributes().hasValue("list")
-                                ? formatAttribute("data-list", line.attributes().getString("list"))
-                                : "")
+                .append(line.getNoteId().isEmpty() ? "" : formatAttribute("data-note", line.getNoteId()))
+                .append(formatData(line.attributes(), LINE_KEYS))
                 .append(line.getIndent() == 0 ? "" : " data-indent=\"" + line.getIndent() + "\"")
                 .append(line.isRightToLeft() ? " dir=\"rtl\"" : "")
                 .append(" style=\"")
@@ -138,16 +143,18 @@ final class HtmlExport {
     private void appendPiece(Component piece, Line line) {
         Attributes attributes = piece.attributes();
         ObjectKind kind = ObjectKind.fromAttributes(attributes);
+        String data = kind == ObjectKind.TEXT ? "" : " data-object" + formatData(attributes, OBJECT_KEYS);
         String markup = switch (kind) {
             case FOOTNOTE, ENDNOTE ->
-                "<sup><a href=\"#note-" + attributes.getString(kind.getKey()) + "\">"
+                "<sup" + data + "><a href=\"#note-" + attributes.getString(kind.getKey()) + "\">"
                         + escapeHtml(layout.getObjectText(attributes, line)) + "</a></sup>";
-            case REFERENCE -> escapeHtml(layout.getObjectText(attributes, line));
+            case REFERENCE -> "<span" + data + ">" + escapeHtml(layout.getObjectText(attributes, line)) + "</span>";
             case IMAGE ->
                 "<img" + formatAttribute("src", attributes.getString("image"))
                         + formatAttribute("alt", attributes.getString("alt")) + formatSize(attributes, "width")
                         + formatSize(attributes, "height") + ">";
-            case BREAK -> "<span style=\"display:block;break-after:" + attributes.getString("break") + "\"></span>";
+            case BREAK ->
+                "<span" + data + " style=\"display:block;break-after:" + attributes.getString("break") + "\"></span>";
             case TEXT -> escapeHtml(piece.text());
         };
         for (int count = kind == ObjectKind.TEXT ? 1 : piece.length(); count > 0; count--) {
@@ -183,8 +190,24 @@ final class HtmlExport {
                 endTags.append("</").append(tag.split(" ", 2)[0]).append('>');
             }
         });
+        String data = formatData(attributes, INLINE_KEYS);
+        if (!data.isEmpty()) {
+            startTags.insert(0, "<span" + data + ">");
+            endTags.append("</span>");
+        }
         html.append(startTags.toString());
         return endTags.toString();
+    }
+
+    /** Returns those of {@code attributes} that no markup expresses, from which the editor restores them in a paste. */
+    private static String formatData(Attributes attributes, Pattern keys) {
+        ObjectNode data = JsonNodeFactory.instance.objectNode();
+        attributes.forEach((key, value) -> {
+            if (keys.matcher(key).matches()) {
+                data.putPOJO(key, value);
+            }
+        });
+        return data.isEmpty() ? "" : formatAttribute("data-attributes", data.toString());
     }
 
     private static String formatAttribute(String name, String value) {

@@ -19,7 +19,7 @@ public record ListDefinition(String counterId, String instanceId, List<Level> le
             "|decimal,1,,%1|decimal,1,,%1.%2|lowerAlphabetic,1,,(%3)|lowerRoman,1,,(%4)|upperAlphabetic,1,,(%5)"
                     + "|upperRoman,1,,(%6)|decimal,1,,(%7)|lowerAlphabetic,1,,(%8)|lowerRoman,1,,(%9)");
 
-    public static final ListDefinition DEFAULT_BULLETS = parseValue(".bullet" + "|bullet,1,,•".repeat(LEVEL_COUNT));
+    public static final ListDefinition DEFAULT_BULLETS = parseValue("*" + "|bullet,1,,•".repeat(LEVEL_COUNT));
 
     public record Level(String format, int start, String flags, String pattern) {
         public static final char BOLD = 'B';

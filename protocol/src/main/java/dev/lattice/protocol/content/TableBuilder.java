@@ -138,11 +138,10 @@ final class TableBuilder {
         return columns;
     }
 
-    /** Text is never hidden. A cell that was added concurrently has no {@code removed}, and one removed twice has either value. */
+    /** Text is never hidden. One cell decides, because a cell that was added concurrently has no {@code removed}. */
     private static boolean isRemoved(Collection<Cell> cells, String kind) {
         return cells.stream().noneMatch(Cell::hasText)
-                && (cells.stream().anyMatch(cell -> kind.equals(cell.attributes.getValue("removed")))
-                        || cells.stream().allMatch(cell -> cell.attributes.hasValue("removed")));
+                && cells.stream().anyMatch(cell -> kind.equals(cell.attributes.getValue("removed")));
     }
 
     private static void computeSpan(List<List<Cell>> rows, int top, int left) {
