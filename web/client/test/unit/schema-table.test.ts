@@ -7,7 +7,7 @@ it("has the schema table that the server loads", async () => {
   const rows = readFileSync(new URL(`../../../../${SOURCE_PATH}`, import.meta.url), "utf8")
     .split("\n")
     .filter((row) => row !== "" && !row.startsWith("#"))
-    .map((row) => `  ${JSON.stringify(row.split(/ +/))},\n`);
+    .map((row) => `  ${JSON.stringify(row.replace(/ +# .*/, "").split(/ +/))},\n`);
   const header = `// Generated from ${SOURCE_PATH}, which says how.\n// prettier-ignore\n`;
   await expect(
     `${header}export const SCHEMA_TABLE: readonly (readonly string[])[] = [\n${rows.join("")}];\n`,

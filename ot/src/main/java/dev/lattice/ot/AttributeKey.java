@@ -45,7 +45,8 @@ record AttributeKey(
     /** @throws InvalidDeltaException if the schema does not allow {@code value} */
     void validateValue(Object value) {
         if (!isValidValue.test(value)) {
-            throw createSchemaViolation("The value of attribute key=" + name + " must be null or " + valueDescription);
+            throw createSchemaViolation(
+                    "The value of attribute key=" + name + " must be " + valueDescription + ", or null");
         }
         if (value instanceof String text) {
             Schema.requireWellFormed(text);
@@ -92,7 +93,8 @@ record AttributeKey(
                         value -> value instanceof String text
                                 && text.length() <= maxLength
                                 && pattern.matcher(text).matches(),
-                        "a string of up to " + maxLength + " characters that matches " + pattern);
+                        String.join(" ", arguments.subList(3, arguments.size())) + ", of up to " + maxLength
+                                + " characters");
             }
             default -> throw new IllegalStateException("schema.txt has the unknown value type=" + columns.get(3));
         };
