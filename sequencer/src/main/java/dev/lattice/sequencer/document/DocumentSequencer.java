@@ -3,6 +3,7 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
