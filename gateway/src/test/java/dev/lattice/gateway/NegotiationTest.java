@@ -35,7 +35,7 @@ class NegotiationTest {
                 .isEqualTo(2);
         assertThat(openClient(99, 99).received.getLast(ServerMessage.Opened.class))
                 .extracting(ServerMessage.Opened::featureLevel, ServerMessage.Opened::schemaVersion)
-                .containsExactly(FeatureLevel.HIGHEST, 1);
+                .containsExactly(FeatureLevel.HIGHEST, 2);
     }
 
     @Test
