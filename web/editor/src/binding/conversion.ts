@@ -1,7 +1,7 @@
 import { type Attributes, Delta, isLineAttribute, type Op } from "@lattice-docs/client";
 import { Mark, type Node } from "prosemirror-model";
 import { convertIndexToPosition } from "./line-search.js";
-import { DEFAULT_LINE_FORMAT, type LineFormat, schema, SOFT_BREAK } from "./schema.js";
+import { createLine, DEFAULT_LINE_FORMAT, type LineFormat, schema, SOFT_BREAK } from "./schema.js";
 
 export { convertIndexToPosition };
 
@@ -13,7 +13,7 @@ export function getLineAttributes(line: Node): Attributes {
   return Object.fromEntries(Object.entries(line.attrs).filter(([, value]) => value !== null));
 }
 
-function getInlineAttributes(text: Node): Attributes {
+export function getInlineAttributes(text: Node): Attributes {
   return Object.fromEntries(text.marks.map((mark) => [mark.type.name, mark.attrs.value ?? true]));
 }
 
@@ -27,6 +27,14 @@ export function createInlineNodes(text: string, marks: readonly Mark[]): Node[] 
     ]);
 }
 
+/** Like `createInlineNodes`, with the inline ones of `attributes`. */
+export function parseInline(text: string, attributes: Attributes): Node[] {
+  const marks = Object.entries(attributes)
+    .filter(([key]) => !isLineAttribute(key))
+    .map(([key, value]) => createMark(key, value));
+  return createInlineNodes(text, Mark.setFrom(marks));
+}
+
 /**
  * Converts insert operations to lines. The last line holds the text after the last newline, which
  * may be none, and has `lastLineFormat`.
@@ -38,20 +46,15 @@ export function parseLines(inserts: readonly Op[], lastLineFormat: LineFormat): 
     if (typeof insert !== "string") {
       throw new TypeError(`Expected a text insert, but insert=${JSON.stringify(insert)}`);
     }
-    const marks = Mark.setFrom(
-      Object.entries(attributes)
-        .filter(([key]) => !isLineAttribute(key))
-        .map(([key, value]) => createMark(key, value)),
-    );
     insert.split("\n").forEach((text, segmentIndex) => {
       if (segmentIndex > 0) {
-        lines.push(schema.nodes.line.create(attributes, content));
+        lines.push(createLine(attributes, content));
         content = [];
       }
-      for (const node of createInlineNodes(text, marks)) content.push(node);
+      for (const node of parseInline(text, attributes)) content.push(node);
     });
   }
-  lines.push(schema.nodes.line.create(lastLineFormat, content));
+  lines.push(createLine(lastLineFormat, content));
   return lines;
 }
 

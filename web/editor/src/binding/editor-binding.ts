@@ -12,7 +12,7 @@ import {
   getDeltaLength,
   isLineStart,
 } from "./conversion.js";
-import { applyDelta } from "./delta-to-transaction.js";
+import { applyDelta } from "./delta-step.js";
 import { getEditingTimeMillis } from "./editing-clock.js";
 import { EnterHistory } from "./enter-history.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";

@@ -1,7 +1,7 @@
 import type { Delta } from "@lattice-docs/client";
 import { AllSelection, type EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { convertIndexToPosition, convertPositionToIndex, isLineStart } from "./conversion.js";
-import { applyDelta } from "./delta-to-transaction.js";
+import { applyDelta } from "./delta-step.js";
 
 /** The key of metadata that is true on a remote transaction after which the view has the SDK's copy and no composition. */
 export const CATCHES_UP = "latticeCatchesUp";

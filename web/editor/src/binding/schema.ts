@@ -1,5 +1,5 @@
 import { isValidAttribute } from "@lattice-docs/client";
-import { type MarkSpec, type Node, Schema } from "prosemirror-model";
+import { type Attrs, type Fragment, type MarkSpec, type Node, Schema } from "prosemirror-model";
 import { getTextDirection } from "./text-direction.js";
 
 export const HEADING_TYPES = ["h1", "h2", "h3", "h4", "h5", "h6"] as const;
@@ -126,3 +126,7 @@ export const schema = new Schema({
     },
   },
 });
+
+export function createLine(format: Attrs | null = null, content?: Fragment | readonly Node[]): Node {
+  return schema.nodes.line.create(format, content);
+}

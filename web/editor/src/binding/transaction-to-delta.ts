@@ -11,6 +11,7 @@ import {
   getLineAttributes,
   isLineStart,
 } from "./conversion.js";
+import { DeltaStep } from "./delta-step.js";
 import { diffWords, replaceChangedText } from "./word-diff.js";
 
 /** `[from, oldEnd)` of the old document became `[from, newEnd)` of the new one. */
@@ -54,6 +55,7 @@ function convertStep(
   diff: typeof diffWords,
   followsRemoteEnter: (index: number) => boolean,
 ): Delta {
+  if (step instanceof DeltaStep) return step.edit;
   const positions = findChangedPositions(step, before, after);
   if (positions === null) return new Delta();
   const range = convertToIndexes(positions, before, after);

@@ -1,7 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import type { Mark } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
-import { applyFormats, formatText } from "../binding/format-step.js";
+import { applyDelta } from "../binding/delta-step.js";
 import {
   type BlockType,
   clampIndent,
@@ -13,6 +13,7 @@ import {
   schema,
   SOFT_BREAK,
 } from "../binding/schema.js";
+import { formatText } from "./format-text.js";
 import { clampToText, replaceWithLines, replaceWithText } from "./replace-lines.js";
 
 /** Returns the format of the first selected line. */
@@ -41,7 +42,7 @@ export function formatLines(getChange: (format: LineFormat) => Partial<LineForma
       }
       return false;
     });
-    applyFormats(transaction, formats);
+    applyDelta(transaction, formats);
     dispatch?.(transaction);
     return true;
   };

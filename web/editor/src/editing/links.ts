@@ -1,7 +1,7 @@
 import type { Node, ResolvedPos } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
 import { createInlineNodes, createMark } from "../binding/conversion.js";
-import { formatText } from "../binding/format-step.js";
+import { formatText } from "./format-text.js";
 import { normalizeLink, schema } from "../binding/schema.js";
 import { clampToText, type TextRange } from "./replace-lines.js";
 

@@ -1,9 +1,9 @@
 import type { LatticeDocument, Participant, Selection } from "@lattice-docs/client";
 import { Plugin, type PluginView } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { findGroup } from "../binding/child-groups.js";
 import { convertIndexToPosition, convertPositionToIndex } from "../binding/conversion.js";
 import { findScreenIndex } from "../binding/screen-positions.js";
+import { createDomRange, findVisibleText, watchViewport } from "../binding/viewport.js";
 import { getParticipantColor, getParticipantName } from "./participant-color.js";
 
 const MAX_DRAWN_CURSORS = 40;
@@ -49,11 +49,7 @@ class RemoteCursorOverlay implements PluginView {
     this.#overlay.ariaHidden = "true";
     view.dom.after(this.#overlay);
     const scheduleDraw = () => this.#scheduleDraw();
-    const { signal } = this.#listeners;
-    window.addEventListener("scroll", scheduleDraw, { signal, capture: true, passive: true });
-    window.addEventListener("resize", scheduleDraw, { signal });
-    // Lines move when those that were skipped outside the viewport get their real heights.
-    view.dom.addEventListener("contentvisibilityautostatechange", scheduleDraw, { signal, capture: true });
+    watchViewport(view, scheduleDraw, this.#listeners.signal);
     this.#unsubscribe = liveDocument.on("presence", scheduleDraw);
     scheduleDraw();
   }
@@ -114,24 +110,10 @@ class RemoteCursorOverlay implements PluginView {
     this.#overlay.append(...elements.filter((element) => element.parentNode === null));
   }
 
-  /** Measures only line elements, since measuring text would lay out lines that `content-visibility` skips. */
   #findVisibleRange(): IndexRange {
     const { doc } = this.#view.state;
-    const lines = this.#view.dom.children;
-    const findLineAt = (viewportY: number) => {
-      let low = 0;
-      let high = lines.length - 1;
-      while (low < high) {
-        const middle = (low + high) >> 1;
-        if (isAbove(lines[middle]!, viewportY)) low = middle + 1;
-        else high = middle;
-      }
-      return doc.resolve(this.#view.posAtDOM(lines[low]!, 0));
-    };
-    return {
-      from: convertPositionToIndex(doc, findLineAt(0).start()),
-      to: convertPositionToIndex(doc, findLineAt(window.innerHeight).end()),
-    };
+    const { from, to } = findVisibleText(this.#view);
+    return { from: convertPositionToIndex(doc, from), to: convertPositionToIndex(doc, to) };
   }
 
   #measureShapes(participant: Participant, selection: Selection, visibleRange: IndexRange): Shape[] {
@@ -154,21 +136,11 @@ class RemoteCursorOverlay implements PluginView {
     const rectangles: DOMRect[] = [];
     this.#view.state.doc.nodesBetween(from, to, (node, position) => {
       if (!node.isText) return;
-      const start = this.#view.domAtPos(Math.max(position, from), 1);
-      const end = this.#view.domAtPos(Math.min(position + node.nodeSize, to), -1);
-      const range = new Range();
-      range.setStart(start.node, start.offset);
-      range.setEnd(end.node, end.offset);
+      const range = createDomRange(this.#view, Math.max(position, from), Math.min(position + node.nodeSize, to));
       rectangles.push(...range.getClientRects());
     });
     return rectangles;
   }
-}
-
-/** Measures `line` only if its group is at `viewportY`, since that lays out a skipped group. */
-function isAbove(line: Element, viewportY: number): boolean {
-  const { top, bottom } = (findGroup(line) ?? line).getBoundingClientRect();
-  return bottom < viewportY || (top < viewportY && line.getBoundingClientRect().bottom < viewportY);
 }
 
 function clipSelection({ anchor, head }: Selection, range: IndexRange): IndexRange | null {
