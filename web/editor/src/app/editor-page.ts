@@ -11,6 +11,7 @@ import { downloadExport } from "../history/download-export.js";
 import { HistoryPanel } from "../history/history-panel.js";
 import { reportRestores } from "../history/restore-notice.js";
 import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
+import { SearchPanel } from "../search/search-panel.js";
 import type { EditorContext } from "./context.js";
 import { createButton, createElement } from "./dom.js";
 import { reportRefusedEdit, reportUnsavedEdits } from "./edit-notices.js";
@@ -54,7 +55,9 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
     historyPanel.element,
   );
   const header = createHeader(context, historyPanel.toggleButton);
-  document.body.replaceChildren(header, createToolbar(context), notices.element, workspace);
+  const searchPanel = new SearchPanel(binding, () => historyPanel.preview.element.hidden === true);
+  const toolbar = createToolbar(context, () => searchPanel.open());
+  document.body.replaceChildren(header, toolbar, searchPanel.element, notices.element, workspace);
   reportUnsavedEdits(context);
   reportRestores(context);
   keepFocusInText(binding.view);

@@ -3,6 +3,8 @@ import { showDialog } from "./dialog.js";
 import { createElement } from "./dom.js";
 
 export const LINK_SHORTCUT = "Mod-k";
+export const FIND_SHORTCUT = "Mod-f";
+export const REPLACE_SHORTCUT = "Mod-h";
 export const TOOLBAR_SHORTCUT = "Alt-F10";
 export const HELP_SHORTCUT = "Mod-/";
 
@@ -10,6 +12,8 @@ const SHORTCUTS = [
   { label: "Undo", shortcut: "Mod-z" },
   { label: "Redo", shortcut: "Mod-Shift-z" },
   { label: "Link", shortcut: LINK_SHORTCUT },
+  { label: "Find", shortcut: FIND_SHORTCUT },
+  { label: "Replace", shortcut: REPLACE_SHORTCUT },
   ...listShortcuts(),
   { label: "Next clause level", shortcut: "Tab" },
   { label: "Previous clause level", shortcut: "Shift-Tab" },

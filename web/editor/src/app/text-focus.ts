@@ -1,7 +1,7 @@
 import type { EditorView } from "prosemirror-view";
 
-/** Controls that a typed key would press or change. A dialog manages its own focus. */
-const CONTROL_SELECTOR = ":is(button, select, input[type=checkbox]):not(dialog *)";
+/** Controls that a typed key would press or change. A dialog and the search manage their own focus. */
+const CONTROL_SELECTOR = ":is(button, select, input[type=checkbox]):not(dialog *, [role=search] *)";
 
 /** Ensures that only a user who has moved to a control with the keyboard operates it with the keyboard. */
 export function keepFocusInText(view: EditorView): void {

@@ -8,6 +8,7 @@ import type { EditorContext } from "./context.js";
 import { createElement, createIcon } from "./dom.js";
 import { showLinkDialog } from "./link-dialog.js";
 import {
+  FIND_SHORTCUT,
   formatShortcut,
   HELP_SHORTCUT,
   LINK_SHORTCUT,
@@ -76,7 +77,7 @@ function createBlockControl(view: EditorView): Control {
   return { element, update };
 }
 
-function createControlGroups({ binding, liveDocument }: EditorContext): Control[][] {
+function createControlGroups({ binding, liveDocument }: EditorContext, openSearch: () => void): Control[][] {
   const { view } = binding;
   const createActionControl = (icon: icons.IconNode, action: Action) =>
     createButtonControl(view, icon, { ...action, run: () => action.command(view.state, view.dispatch) });
@@ -123,6 +124,12 @@ function createControlGroups({ binding, liveDocument }: EditorContext): Control[
       createActionControl(icons.TextAlignJustify, ACTIONS.justify),
     ],
     [
+      createButtonControl(view, icons.Search, {
+        label: "Find and replace",
+        shortcut: FIND_SHORTCUT,
+        run: openSearch,
+        isEnabled: () => true,
+      }),
       createButtonControl(view, icons.Keyboard, {
         label: "Keyboard shortcuts",
         shortcut: HELP_SHORTCUT,
@@ -171,8 +178,8 @@ function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], vi
   view.dom.addEventListener("keydown", handleKeyDown, { capture: true });
 }
 
-export function createToolbar(context: EditorContext): HTMLElement {
-  const groups = createControlGroups(context);
+export function createToolbar(context: EditorContext, openSearch: () => void): HTMLElement {
+  const groups = createControlGroups(context, openSearch);
   const controls = groups.flat();
   const toolbar = createElement(
     "div",
