@@ -1,3 +1,4 @@
+import { OBJECT_CHARACTER } from "@lattice-docs/client";
 import { createElement as createIconElement, type IconNode } from "lucide";
 import { SOFT_BREAK } from "../binding/schema.js";
 
@@ -14,6 +15,7 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
 
 function renderText(text: string): (Node | string)[] {
   return text
+    .replaceAll(OBJECT_CHARACTER, "[reference, note or image]")
     .split(SOFT_BREAK)
     .flatMap((segment, index) => (index > 0 ? [document.createElement("br"), segment] : segment));
 }

@@ -1,8 +1,8 @@
-import { type Client, LatticeError, type Omission } from "@lattice-docs/client";
+import { type Client, Delta, LatticeError, type Omission } from "@lattice-docs/client";
 import { FolderOpen } from "lucide";
 import { Selection } from "prosemirror-state";
-import { parseLines } from "../binding/conversion.js";
-import { DEFAULT_LINE_FORMAT } from "../binding/schema.js";
+import { getLineAttributes } from "../binding/conversion.js";
+import { applyDelta } from "../binding/delta-step.js";
 import { sendCancellableWrite } from "./cancellable-write.js";
 import type { EditorContext } from "./context.js";
 import { createField, showDialog } from "./dialog.js";
@@ -111,7 +111,9 @@ async function fillDocument(context: EditorContext, file: File, signal: AbortSig
   if (!isEmpty(context))
     throw new Error("Someone has written in this document. Cancel, and open the file in a new one.");
   const { tr } = binding.view.state;
-  tr.replaceWith(0, tr.doc.content.size, parseLines(content.ops, DEFAULT_LINE_FORMAT).slice(0, -1));
+  // The final newline stays, and takes the attributes of the file's, which include its template.
+  const lastFormat = Delta.AttributeMap.diff(getLineAttributes(tr.doc.lastChild!), content.ops.at(-1)!.attributes);
+  applyDelta(tr, content.slice(0, content.length() - 1).delete(tr.doc.childCount - 1).retain(1, lastFormat));
   binding.view.dispatch(tr.setSelection(Selection.atStart(tr.doc)));
   if (tr.doc.textContent !== "" && isEmpty(context)) throw new Error("The content could not be inserted.");
   return { omissions, proceed: () => binding.view.focus() };

@@ -1,9 +1,12 @@
+import { OBJECT_CHARACTER } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
 import { ChildGroups } from "../binding/child-groups.js";
+import { findLineElement } from "../binding/line-view-plugin.js";
 import { findHeadingType, getLineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { getTextDirection } from "../binding/text-direction.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
+import { isInBody } from "../structure/containers.js";
 import type { EditorContext } from "./context.js";
 import { createElement, throttleCalls } from "./dom.js";
 
@@ -24,9 +27,9 @@ function collectEntries(doc: Node): OutlineEntry[] {
   const entries: OutlineEntry[] = [];
   doc.forEach((line, offset, lineIndex) => {
     const { block, indent } = getLineFormat(line);
-    const isListed = findHeadingType(block) !== null || (block === "ordered" && indent === null);
+    const isListed = findHeadingType(block) !== null || (block === "ordered" && indent === null && isInBody(line));
     if (!isListed || line.content.size === 0 || entries.length === MAX_ENTRIES) return;
-    const title = TITLE.exec(line.textContent)![0].replaceAll(SOFT_BREAK, " ");
+    const title = TITLE.exec(line.textContent)![0].replaceAll(SOFT_BREAK, " ").replaceAll(OBJECT_CHARACTER, "");
     entries.push({ position: offset + 1, clauseNumber: clauseNumbers[lineIndex] ?? "", title });
   });
   return entries;
@@ -60,7 +63,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
     const selection = TextSelection.create(doc, getLineStart(doc, positionsByButton.get(button)!));
     view.dispatch(tr.setSelection(selection));
     view.focus();
-    view.dom.children[selection.$from.index(0)]?.scrollIntoView();
+    findLineElement(view, selection.head).scrollIntoView();
   };
   const createEntryButton = () => {
     const button = createElement("button", { type: "button", onclick: () => moveToLine(button) });

@@ -3,6 +3,8 @@ import { keydownHandler } from "prosemirror-keymap";
 import { TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { OBJECT_SELECTOR } from "../binding/objects.js";
+import { LINE_SELECTOR } from "../binding/schema.js";
 import { writeSelection } from "../clipboard/copy.js";
 import { selectInVersion } from "../history/redline-selection.js";
 import type { VersionPreview } from "../history/version-preview.js";
@@ -51,7 +53,7 @@ function findSelectedRange(root: Element): { from: number; to: number } | null {
   return from < to ? { from, to } : null;
 }
 
-/** `root` has one child per line. A point outside it converts to its nearer end. */
+/** A point outside `root` converts to its nearer end. */
 function convertPointToIndex(root: Element, node: Node, offset: number): number {
   const range = new Range();
   range.selectNodeContents(root);
@@ -60,6 +62,9 @@ function convertPointToIndex(root: Element, node: Node, offset: number): number 
   if (side === 0) range.setEnd(node, offset);
   const prefix = range.cloneContents();
   for (const marker of prefix.querySelectorAll("[data-clause-number]")) marker.remove();
-  const newlineCount = prefix.childElementCount - (range.endContainer === root ? 0 : 1);
-  return prefix.textContent.length + prefix.querySelectorAll("[data-soft-break]").length + newlineCount;
+  for (const object of prefix.querySelectorAll(OBJECT_SELECTOR)) object.replaceChildren();
+  const { endContainer } = range;
+  const line = (endContainer instanceof Element ? endContainer : endContainer.parentElement!).closest(LINE_SELECTOR);
+  const newlineCount = prefix.querySelectorAll(LINE_SELECTOR).length - Number(root.contains(line));
+  return prefix.textContent.length + prefix.querySelectorAll(`[data-soft-break], ${OBJECT_SELECTOR}`).length + newlineCount;
 }

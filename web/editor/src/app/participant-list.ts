@@ -1,5 +1,6 @@
 import type { Participant } from "@lattice-docs/client";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { findLineElement } from "../binding/line-view-plugin.js";
 import { getParticipantColor, getParticipantName } from "../presence/participant-color.js";
 import type { EditorContext } from "./context.js";
 import { createElement, throttleCalls } from "./dom.js";
@@ -26,8 +27,7 @@ export function createParticipantList({ liveDocument, binding }: EditorContext):
     const selection = liveDocument.getParticipants().find((candidate) => candidate.clientId === clientId)?.selection;
     if (!selection) return;
     const { view } = binding;
-    const lineIndex = view.state.doc.resolve(convertIndexToPosition(view.state.doc, selection.head)).index(0);
-    view.dom.children[lineIndex]?.scrollIntoView({ block: "center" });
+    findLineElement(view, convertIndexToPosition(view.state.doc, selection.head)).scrollIntoView({ block: "center" });
   };
   const createListItem = (participant: Participant) =>
     createElement(

@@ -5,6 +5,8 @@ import { createElement } from "./dom.js";
 export const LINK_SHORTCUT = "Mod-k";
 export const FIND_SHORTCUT = "Mod-f";
 export const REPLACE_SHORTCUT = "Mod-h";
+export const REFERENCE_SHORTCUT = "Mod-Alt-r";
+export const FOOTNOTE_SHORTCUT = "Mod-Alt-f";
 export const TOOLBAR_SHORTCUT = "Alt-F10";
 export const HELP_SHORTCUT = "Mod-/";
 
@@ -14,9 +16,11 @@ const SHORTCUTS = [
   { label: "Link", shortcut: LINK_SHORTCUT },
   { label: "Find", shortcut: FIND_SHORTCUT },
   { label: "Replace", shortcut: REPLACE_SHORTCUT },
+  { label: "Cross-reference", shortcut: REFERENCE_SHORTCUT },
+  { label: "Footnote", shortcut: FOOTNOTE_SHORTCUT },
   ...listShortcuts(),
-  { label: "Next clause level", shortcut: "Tab" },
-  { label: "Previous clause level", shortcut: "Shift-Tab" },
+  { label: "Next cell or clause level", shortcut: "Tab" },
+  { label: "Previous cell or clause level", shortcut: "Shift-Tab" },
   { label: "To the toolbar", shortcut: TOOLBAR_SHORTCUT },
   { label: "Back to the text", shortcut: "Escape" },
   { label: "This list", shortcut: HELP_SHORTCUT },

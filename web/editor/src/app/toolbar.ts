@@ -1,20 +1,28 @@
 import * as icons from "lucide";
 import { keydownHandler } from "prosemirror-keymap";
 import type { EditorView } from "prosemirror-view";
+import type { EditorBinding } from "../binding/editor-binding.js";
 import { BLOCK_TYPES, type BlockType } from "../binding/schema.js";
 import { type Action, ACTIONS } from "../editing/actions.js";
 import { getSelectedFormat, setBlock } from "../editing/commands.js";
+import { canAddFootnote } from "../editing/object-commands.js";
 import type { EditorContext } from "./context.js";
 import { createElement, createIcon } from "./dom.js";
+import { showFootnoteDialog } from "./insert-dialogs.js";
 import { showLinkDialog } from "./link-dialog.js";
+import { type MenuItem, showMenu } from "./menu.js";
+import { showReferenceDialog } from "./reference-dialog.js";
 import {
   FIND_SHORTCUT,
+  FOOTNOTE_SHORTCUT,
   formatShortcut,
   HELP_SHORTCUT,
   LINK_SHORTCUT,
+  REFERENCE_SHORTCUT,
   showShortcutsDialog,
   TOOLBAR_SHORTCUT,
 } from "./shortcuts-dialog.js";
+import { listInsertItems, listNumberingItems, listTableItems } from "./structure-menus.js";
 
 const BLOCK_LABELS: Record<BlockType, string> = {
   h1: "Heading 1",
@@ -34,14 +42,15 @@ interface Control {
   readonly update: () => void;
 }
 
-interface ButtonOptions extends Omit<Action, "command"> {
+interface ButtonOptions extends Omit<Action, "command" | "shortcut"> {
+  readonly shortcut?: string;
   readonly run: () => void;
   readonly isEnabled?: () => boolean;
 }
 
 function createButtonControl(view: EditorView, icon: icons.IconNode, options: ButtonOptions): Control {
   const { label, shortcut, run, isActive, isEnabled = () => view.editable } = options;
-  const title = `${label} (${formatShortcut(shortcut)})`;
+  const title = shortcut === undefined ? label : `${label} (${formatShortcut(shortcut)})`;
   const element = createElement("button", { type: "button", ariaLabel: label, title }, createIcon(icon));
   element.addEventListener("click", () => {
     if (isEnabled()) run();
@@ -54,6 +63,12 @@ function createButtonControl(view: EditorView, icon: icons.IconNode, options: Bu
     if (element.ariaPressed !== pressed) element.ariaPressed = pressed;
   };
   return { element, update };
+}
+
+function createMenuControl(view: EditorView, icon: icons.IconNode, label: string, listItems: () => MenuItem[][]): Control {
+  const control = createButtonControl(view, icon, { label, run: () => showMenu(view, control.element, listItems()) });
+  control.element.ariaHasPopup = "menu";
+  return control;
 }
 
 function createBlockControl(view: EditorView): Control {
@@ -104,6 +119,7 @@ function createControlGroups({ binding, liveDocument }: EditorContext, openSearc
       createActionControl(icons.Strikethrough, ACTIONS.strike),
       createActionControl(icons.Subscript, ACTIONS.subscript),
       createActionControl(icons.Superscript, ACTIONS.superscript),
+      createActionControl(icons.Highlighter, ACTIONS.highlight),
       createButtonControl(view, icons.Link, {
         label: "Link",
         shortcut: LINK_SHORTCUT,
@@ -113,6 +129,7 @@ function createControlGroups({ binding, liveDocument }: EditorContext, openSearc
     ],
     [
       createActionControl(icons.ListOrdered, ACTIONS.clause),
+      createMenuControl(view, icons.Section, "Numbering", () => listNumberingItems(view)),
       createActionControl(icons.List, ACTIONS.bullet),
       createActionControl(icons.ListIndentDecrease, ACTIONS.outdent),
       createActionControl(icons.ListIndentIncrease, ACTIONS.indent),
@@ -122,6 +139,10 @@ function createControlGroups({ binding, liveDocument }: EditorContext, openSearc
       createActionControl(icons.TextAlignCenter, ACTIONS.alignCenter),
       createActionControl(icons.TextAlignEnd, ACTIONS.alignRight),
       createActionControl(icons.TextAlignJustify, ACTIONS.justify),
+    ],
+    [
+      createMenuControl(view, icons.Plus, "Insert", () => listInsertItems(binding)),
+      createMenuControl(view, icons.Table, "Table", () => listTableItems(view)),
     ],
     [
       createButtonControl(view, icons.Search, {
@@ -141,7 +162,8 @@ function createControlGroups({ binding, liveDocument }: EditorContext, openSearc
 }
 
 /** Makes `elements` one Tab stop, within which the arrow keys move, and from which Escape returns to the text. */
-function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], view: EditorView): void {
+function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], binding: EditorBinding): void {
+  const { view } = binding;
   let currentElement = elements[0]!;
   const setCurrentElement = (element: HTMLElement) => {
     currentElement = element;
@@ -166,6 +188,8 @@ function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], vi
   const handleTextKey = keydownHandler({
     [TOOLBAR_SHORTCUT]: () => (currentElement.focus(), true),
     [LINK_SHORTCUT]: () => view.editable && (showLinkDialog(view), true),
+    [REFERENCE_SHORTCUT]: () => view.editable && (showReferenceDialog(binding), true),
+    [FOOTNOTE_SHORTCUT]: () => view.editable && canAddFootnote(view.state) && (showFootnoteDialog(view), true),
     [HELP_SHORTCUT]: () => (showShortcutsDialog(() => view.focus()), true),
     // Every edit is saved as it is made, so the browser's dialog would only mislead.
     "Mod-s": () => true,
@@ -192,7 +216,7 @@ export function createToolbar(context: EditorContext, openSearch: () => void): H
   bindKeyboard(
     toolbar,
     controls.map(({ element }) => element),
-    context.binding.view,
+    context.binding,
   );
   return toolbar;
 }

@@ -1,20 +1,41 @@
-import { type Attributes, Delta, isLineAttribute, type Op } from "@lattice-docs/client";
+import { type Attributes, Delta, getAttributeScope, OBJECT_CHARACTER, type Op } from "@lattice-docs/client";
 import { Mark, type Node } from "prosemirror-model";
 import { convertIndexToPosition } from "./line-search.js";
-import { createLine, DEFAULT_LINE_FORMAT, type LineFormat, schema, SOFT_BREAK } from "./schema.js";
+import { filterAttributes, findObjectKind } from "./objects.js";
+import {
+  createLine,
+  DEFAULT_LINE_FORMAT,
+  formatLineAttributes,
+  getLineFormat,
+  type LineFormat,
+  parseLineFormat,
+  schema,
+  SOFT_BREAK,
+} from "./schema.js";
 
 export { convertIndexToPosition };
 
+/** Typing at the end of a text continues its formats, but not what identifies it, such as a bookmark. */
 export function createMark(key: string, value: unknown): Mark {
-  return schema.mark(key, { value });
+  if (key in schema.marks) return schema.mark(key, { value });
+  return schema.mark(getAttributeScope(key) === "inline" ? "attribute" : "anchor", { key, value });
 }
 
 export function getLineAttributes(line: Node): Attributes {
-  return Object.fromEntries(Object.entries(line.attrs).filter(([, value]) => value !== null));
+  return formatLineAttributes(getLineFormat(line));
 }
 
-export function getInlineAttributes(text: Node): Attributes {
-  return Object.fromEntries(text.marks.map((mark) => [mark.type.name, mark.attrs.value ?? true]));
+export function getMarkAttributes(marks: readonly Mark[]): Attributes {
+  return Object.fromEntries(marks.map(({ type, attrs }) => [attrs.key ?? type.name, attrs.value ?? true])) as Attributes;
+}
+
+/** Returns the attributes that make `node` an object, if it is one. */
+export function getObjectAttributes(node: Node): Attributes | undefined {
+  return node.attrs.attributes as Attributes | undefined;
+}
+
+export function getInlineAttributes(node: Node): Attributes {
+  return { ...getMarkAttributes(node.marks), ...getObjectAttributes(node) };
 }
 
 /** Converts `text`, which has no newline, to the content of a line. */
@@ -27,12 +48,15 @@ export function createInlineNodes(text: string, marks: readonly Mark[]): Node[] 
     ]);
 }
 
-/** Like `createInlineNodes`, with the inline ones of `attributes`. */
+/** Like `createInlineNodes`, for a run with `attributes`. */
 export function parseInline(text: string, attributes: Attributes): Node[] {
-  const marks = Object.entries(attributes)
-    .filter(([key]) => !isLineAttribute(key))
-    .map(([key, value]) => createMark(key, value));
-  return createInlineNodes(text, Mark.setFrom(marks));
+  if (text === "") return [];
+  const isObject = findObjectKind(attributes) !== undefined && text.startsWith(OBJECT_CHARACTER);
+  const objectAttributes = isObject ? filterAttributes(attributes, (key) => getAttributeScope(key) === "object") : {};
+  const keys = Object.keys(attributes).filter((key) => !(key in objectAttributes));
+  const marks = Mark.setFrom(keys.sort().map((key) => createMark(key, attributes[key])));
+  if (!isObject) return createInlineNodes(text, marks);
+  return Array.from(text, () => schema.nodes.object.create({ attributes: objectAttributes }, null, marks));
 }
 
 /**
@@ -48,7 +72,7 @@ export function parseLines(inserts: readonly Op[], lastLineFormat: LineFormat): 
     }
     insert.split("\n").forEach((text, segmentIndex) => {
       if (segmentIndex > 0) {
-        lines.push(createLine(attributes, content));
+        lines.push(createLine(parseLineFormat(attributes), content));
         content = [];
       }
       for (const node of parseInline(text, attributes)) content.push(node);
@@ -58,9 +82,14 @@ export function parseLines(inserts: readonly Op[], lastLineFormat: LineFormat): 
   return lines;
 }
 
+/** Converts inserts that end in a newline. */
+export function parseWholeLines(inserts: readonly Op[]): Node[] {
+  return parseLines(inserts, DEFAULT_LINE_FORMAT).slice(0, -1);
+}
+
 /** Converts a whole document, which ends in a newline, to a ProseMirror document. */
 export function convertDeltaToNode(contents: Delta): Node {
-  return schema.nodes.doc.create(null, parseLines(contents.ops, DEFAULT_LINE_FORMAT).slice(0, -1));
+  return schema.nodes.doc.create(null, parseWholeLines(contents.ops));
 }
 
 /** Converts the content between the Delta indexes `from` and `to` to insert operations. */
@@ -96,6 +125,11 @@ export function convertPositionToIndex(doc: Node, position: number): number {
 
 export function isLineStart(doc: Node, index: number): boolean {
   return doc.resolve(convertIndexToPosition(doc, index)).parentOffset === 0;
+}
+
+/** Converts lines, each with its newline. */
+export function convertLinesToDelta(lines: readonly Node[]): Delta {
+  return convertNodeToDelta(schema.nodes.doc.create(null, lines));
 }
 
 /** Composes as a balanced tree, because composing from left to right takes quadratic time. */

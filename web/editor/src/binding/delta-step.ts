@@ -1,8 +1,12 @@
-import { type Attributes, Delta, isLineAttribute, type Op } from "@lattice-docs/client";
+import { type Attributes, Delta, getAttributeScope, type Op } from "@lattice-docs/client";
 import { Fragment, type Node } from "prosemirror-model";
 import { Step, StepMap, StepResult, type Transform } from "prosemirror-transform";
 import { convertNodeToDelta, getInlineAttributes, getLineAttributes, parseInline, parseLines } from "./conversion.js";
-import { createLine, DEFAULT_LINE_FORMAT } from "./schema.js";
+import { filterAttributes } from "./objects.js";
+import { createLine, DEFAULT_LINE_FORMAT, parseLineFormat } from "./schema.js";
+
+const TEXT_SCOPES = ["inline", "object", "any"];
+const NEWLINE_SCOPES = ["line", "document", "any"];
 
 /**
  * Applies a whole Delta in one pass over the lines. ProseMirror's own steps change one range each, and each takes time
@@ -93,14 +97,21 @@ class LineRewriter {
       if (index < lines.length - 1) this.#endLine(line);
     });
     this.edit.push(operation);
-    this.ranges.push(this.#position, 0, (operation.insert as string).length + lines.length - 1);
+    this.#addRange(this.#position, 0, (operation.insert as string).length + lines.length - 1);
   }
 
   #deleteText(length: number): void {
     const from = this.#position;
     this.#consumeText(length, () => {});
     this.edit.delete(length);
-    this.ranges.push(from, this.#position - from, 0);
+    this.#addRange(from, this.#position - from, 0);
+  }
+
+  /** A `StepMap` maps a position through only one of the ranges that touch it, so adjacent changes are one range. */
+  #addRange(from: number, oldSize: number, newSize: number): void {
+    const [lastFrom = -1, lastOldSize = 0, lastNewSize = 0] = this.ranges.slice(-3);
+    if (lastFrom + lastOldSize !== from) this.ranges.push(from, oldSize, newSize);
+    else this.ranges.splice(-2, 2, lastOldSize + oldSize, lastNewSize + newSize);
   }
 
   #retainText(length: number): void {
@@ -115,23 +126,22 @@ class LineRewriter {
   }
 
   #formatText(length: number, attributes: Attributes): void {
-    const retainChanges = (retainedLength: number, current: Attributes, isLine: boolean) => {
-      const changes = Object.fromEntries(
-        Object.entries(attributes).filter(
-          ([key, value]) => isLineAttribute(key) === isLine && value !== (current[key] ?? null),
-        ),
+    const retainChanges = (retainedLength: number, current: Attributes, scopes: readonly string[]) => {
+      const changes = filterAttributes(
+        attributes,
+        (key, value) => value !== (current[key] ?? null) && scopes.includes(getAttributeScope(key) ?? ""),
       );
       this.edit.retain(retainedLength, changes);
       return Object.keys(changes).length > 0 ? (Delta.AttributeMap.compose(current, changes) ?? {}) : null;
     };
     this.#consumeText(length, (line, from, to, hasNewline) => {
       for (const node of line.content.cut(from, to).content) {
-        const changed = retainChanges(node.nodeSize, getInlineAttributes(node), false);
+        const changed = retainChanges(node.nodeSize, getInlineAttributes(node), TEXT_SCOPES);
         for (const part of changed ? parseInline(node.textContent, changed) : [node]) this.#content.push(part);
       }
       if (!hasNewline) return;
-      const changed = retainChanges(1, getLineAttributes(line), true);
-      this.#endLine(changed ? createLine(changed) : line);
+      const changed = retainChanges(1, getLineAttributes(line), NEWLINE_SCOPES);
+      this.#endLine(changed ? createLine(parseLineFormat(changed)) : line);
     });
   }
 

@@ -4,6 +4,9 @@ import type { Node } from "prosemirror-model";
 import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { watchNewConflicts } from "../conflicts/new-conflicts.js";
+import { leaveHiddenLine } from "../structure/caret.js";
+import { completeTransaction, joinsContainers } from "../structure/local-edits.js";
+import { createStructurePlugin } from "../structure/structure-plugin.js";
 import {
   composeDeltas,
   convertDeltaToNode,
@@ -79,6 +82,7 @@ export class EditorBinding {
         doc: convertDeltaToNode(liveDocument.getContents()),
         plugins: [
           createLineViewPlugin(),
+          createStructurePlugin(),
           createRenderBufferPlugin(this.#buffer),
           ...this.#createUndoPlugins(),
           ...(options.plugins ?? []),
@@ -168,6 +172,8 @@ export class EditorBinding {
   }
 
   #handleLocalTransaction(rootTransaction: Transaction): void {
+    if (joinsContainers(rootTransaction)) return;
+    completeTransaction(rootTransaction);
     const { state, transactions } = this.view.state.applyTransaction(rootTransaction);
     const followsRemoteEnter = (index: number) =>
       this.#remoteEnters.hasCaretAt(this.#buffer.transformIndex(index), this.#liveDocument.getParticipants());
@@ -250,7 +256,7 @@ export class EditorBinding {
       transaction.setSelection(
         TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
       );
-      this.#applyWithoutSubmitting(transaction.scrollIntoView());
+      this.#applyWithoutSubmitting(leaveHiddenLine(transaction).scrollIntoView());
       this.#publishSelection();
     });
   }

@@ -24,3 +24,10 @@ export function findLineStart(doc: Node, index: number, searchStart = FIRST_LINE
 export function convertIndexToPosition(doc: Node, index: number, searchStart = FIRST_LINE): number {
   return Math.min(index + findLineStart(doc, index, searchStart).lineIndex + 1, doc.content.size - 1);
 }
+
+/** Returns the position before the line at `lineIndex`, which may be the number of lines. */
+export function findLinePosition(doc: Node, lineIndex: number): number {
+  let position = 0;
+  for (let index = 0; index < lineIndex; index++) position += doc.children[index]!.nodeSize;
+  return position;
+}

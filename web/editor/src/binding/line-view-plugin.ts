@@ -7,11 +7,29 @@ import { getTextDirection } from "./text-direction.js";
 /** More lines than Page Up and Page Down pass on a tall screen. */
 const NEAR_CARET_LINE_COUNT = 100;
 
-const drawnLineCounts = new WeakMap<EditorView, number>();
+const drawnNodeCounts = new WeakMap<EditorView, number>();
 
-/** While this count and the number of lines stay the same, so do the elements of the lines. */
-export function getDrawnLineCount(view: EditorView): number {
-  return drawnLineCounts.get(view) ?? 0;
+/** While this count and the structure stay the same, so do the elements of lines, tables and objects. */
+export function getDrawnNodeCount(view: EditorView): number {
+  return drawnNodeCounts.get(view) ?? 0;
+}
+
+export function countDrawnNode(view: EditorView): void {
+  drawnNodeCounts.set(view, getDrawnNodeCount(view) + 1);
+}
+
+/** Returns the element of the line at `position`, which is within that line. */
+export function findLineElement(view: EditorView, position: number): HTMLElement {
+  const { doc } = view.state;
+  const $position = doc.resolve(Math.max(1, Math.min(position, doc.content.size - 1)));
+  return view.nodeDOM($position.before(1)) as HTMLElement;
+}
+
+/** Returns the child of `view.dom` that has the caret: its line, or the table around that. */
+function findCaretChild(view: EditorView): Element {
+  let element = findLineElement(view, view.state.selection.head);
+  while (element.parentElement !== view.dom) element = element.parentElement!;
+  return element;
 }
 
 function isChromium(): boolean {
@@ -20,7 +38,7 @@ function isChromium(): boolean {
 
 /** Renders a line as the schema does, but does not treat a changed attribute as user input. */
 const createLineView: NodeViewConstructor = (line, view) => {
-  drawnLineCounts.set(view, getDrawnLineCount(view) + 1);
+  countDrawnNode(view);
   const { dom, contentDOM } = DOMSerializer.renderSpec(view.dom.ownerDocument, line.type.spec.toDOM!(line));
   return {
     dom,
@@ -33,6 +51,11 @@ const createLineView: NodeViewConstructor = (line, view) => {
       return true;
     },
   };
+};
+
+const createObjectView: NodeViewConstructor = (object, view) => {
+  countDrawnNode(view);
+  return DOMSerializer.renderSpec(view.dom.ownerDocument, object.type.spec.toDOM!(object));
 };
 
 /** Returns a function that exempts `lines` and their groups from `content-visibility`, instead of the previous ones. */
@@ -59,9 +82,9 @@ function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
   const unmarkLines = () => setMarkedLines([]);
   const markLines = ({ key }: KeyboardEvent) => {
     if (!/^(Arrow|Page)/.test(key)) return;
-    const lineIndex = view.state.selection.$head.index(0);
-    const startIndex = Math.max(0, lineIndex - NEAR_CARET_LINE_COUNT);
-    setMarkedLines([...view.dom.children].slice(startIndex, lineIndex + NEAR_CARET_LINE_COUNT));
+    const children = [...view.dom.children];
+    const index = children.indexOf(findCaretChild(view));
+    setMarkedLines(children.slice(Math.max(0, index - NEAR_CARET_LINE_COUNT), index + NEAR_CARET_LINE_COUNT));
   };
   view.dom.addEventListener("keydown", markLines, { signal, capture: true });
   view.dom.addEventListener("keyup", unmarkLines, { signal });
@@ -72,14 +95,13 @@ function createLineUpdater(view: EditorView): () => void {
   // Firefox's arrow keys move the caret to a wrong line at the edge of a group, and Safari is untested.
   const groups = isChromium() ? new ChildGroups(view.dom) : null;
   const setCaretLines = createLineMarker("caret");
-  let [drawnLineCount, lineCount] = [-1, -1];
+  let [drawnNodeCount, lineCount] = [-1, -1];
   return () => {
-    const { doc, selection } = view.state;
-    if (drawnLineCount !== getDrawnLineCount(view) || lineCount !== doc.childCount) groups?.assignChildren();
-    [drawnLineCount, lineCount] = [getDrawnLineCount(view), doc.childCount];
+    const { doc } = view.state;
+    if (drawnNodeCount !== getDrawnNodeCount(view) || lineCount !== doc.childCount) groups?.assignChildren();
+    [drawnNodeCount, lineCount] = [getDrawnNodeCount(view), doc.childCount];
     // The browser skips a new line until its next frame, and leaves the caret before a letter that is typed there meanwhile.
-    const line = view.dom.children[selection.$head.index(0)];
-    setCaretLines(line === undefined ? [] : [line]);
+    setCaretLines([findCaretChild(view)]);
   };
 }
 
@@ -87,7 +109,7 @@ function createLineUpdater(view: EditorView): () => void {
 export function createLineViewPlugin(): Plugin {
   return new Plugin({
     props: {
-      nodeViews: { line: createLineView },
+      nodeViews: { line: createLineView, object: createObjectView },
       attributes: ({ doc, selection }): Record<string, string> =>
         isChromium() && selection.from <= 1 && selection.to >= doc.content.size - 1 ? { "data-all-selected": "" } : {},
     },

@@ -1,5 +1,6 @@
 import type { Delta } from "@lattice-docs/client";
 import { AllSelection, type EditorState, TextSelection, type Transaction } from "prosemirror-state";
+import { leaveHiddenLine } from "../structure/caret.js";
 import { convertIndexToPosition, convertPositionToIndex, isLineStart } from "./conversion.js";
 import { applyDelta } from "./delta-step.js";
 
@@ -50,6 +51,8 @@ export function createRemoteTransaction(
     const [anchor, head] = selection.anchor === selection.from ? [from, to] : [to, from];
     transaction.setSelection(TextSelection.create(transaction.doc, anchor, head));
   }
+  // A user who is typing in a cell that another has removed continues there, and not in the next cell.
+  if (!mayBeConcurrent) leaveHiddenLine(transaction);
   // Any step clears the stored marks, such as bold chosen for the next keystroke.
   return transaction.setStoredMarks(state.storedMarks);
 }

@@ -1,10 +1,12 @@
-import { isValidAttribute } from "@lattice-docs/client";
-import { type Attrs, type Fragment, type MarkSpec, type Node, Schema } from "prosemirror-model";
+import { type Attributes, getAttributeScope, isValidAttribute, OBJECT_CHARACTER } from "@lattice-docs/client";
+import { type DOMOutputSpec, type Fragment, type Mark, type MarkSpec, type Node, Schema } from "prosemirror-model";
+import { filterAttributes, OBJECT_SELECTOR, readObject, renderObject } from "./objects.js";
 import { getTextDirection } from "./text-direction.js";
 
 export const HEADING_TYPES = ["h1", "h2", "h3", "h4", "h5", "h6"] as const;
 export const BLOCK_TYPES = [...HEADING_TYPES, "quote", "ordered", "bullet"] as const;
 export const ALIGNMENTS = ["center", "right", "justify"] as const;
+export const LINE_SELECTOR = `p, blockquote, ${HEADING_TYPES.join(", ")}`;
 const MAX_INDENT = 8;
 /** A line break within a paragraph. */
 export const SOFT_BREAK = "\u2028";
@@ -17,15 +19,31 @@ export type LineFormat = {
   readonly block: BlockType | null;
   readonly indent: number | null;
   readonly align: Alignment | null;
+  /** The newline's other attributes, such as `list`, `cell` and `note`. */
+  readonly extra: Attributes;
 };
 
-export const DEFAULT_LINE_FORMAT: LineFormat = { block: null, indent: null, align: null };
+export const DEFAULT_LINE_FORMAT: LineFormat = { block: null, indent: null, align: null, extra: {} };
 
 export function getLineFormat(line: Node): LineFormat {
   return line.attrs as LineFormat;
 }
 
-export function isListItem({ block }: LineFormat): boolean {
+/** Converts a newline's attributes. Those of the whole document, such as `template`, are not a line's. */
+export function parseLineFormat({ block = null, indent = null, align = null, ...others }: Attributes): LineFormat {
+  const extra = filterAttributes(others, (key) => getAttributeScope(key) !== "document");
+  return { block, indent, align, extra } as LineFormat;
+}
+
+export function formatLineAttributes({ extra, ...fields }: LineFormat): Attributes {
+  return filterAttributes({ ...fields, ...extra }, (_, value) => value !== null);
+}
+
+export function getCellPath(line: Node): string | undefined {
+  return getLineFormat(line).extra.cell as string | undefined;
+}
+
+export function isListItem({ block }: Pick<LineFormat, "block">): boolean {
   return block === "ordered" || block === "bullet";
 }
 
@@ -51,6 +69,7 @@ export function readLineFormat({ dataset }: HTMLElement): LineFormat {
     block: BLOCK_TYPES.find((type) => type === dataset.block) ?? null,
     indent: clampIndent(Number(dataset.indent)),
     align: ALIGNMENTS.find((alignment) => alignment === dataset.align) ?? null,
+    extra: {},
   };
 }
 
@@ -58,24 +77,46 @@ function defineFlagMark(tag: string): MarkSpec {
   return { parseDOM: [{ tag }], toDOM: () => [tag, 0] };
 }
 
+/** Holds an attribute that has no mark type of its own. A text has one such mark per key. */
+function defineAttributeMark(isInclusive: boolean): MarkSpec {
+  return {
+    attrs: { key: {}, value: {} },
+    inclusive: isInclusive,
+    excludes: "",
+    toDOM: ({ attrs }) => ["span", { "data-attributes": JSON.stringify({ [attrs.key]: attrs.value as unknown }) }, 0],
+  };
+}
+
+const CONTAINER_TAGS = ["table", "tr", "td"] as const;
+
+function renderContainer({ attrs }: Mark): DOMOutputSpec {
+  const { tag, path } = attrs as { tag: string; path: string };
+  if (tag !== "table") return [tag, { "data-path": path }, 0];
+  // `content-visibility` has no effect on a table itself.
+  return ["div", { class: "lattice-table", "data-path": path }, ["table", ["colgroup"], ["tbody", 0]]];
+}
+
 /**
  * A flat schema: one `line` node per newline of the Delta, and one mark per inline attribute.
  * It constrains nothing across lines, so every merge of edits renders without a repair.
+ *
+ * A line in a table has a `container` mark for its table, its row and its cell. ProseMirror draws one element around
+ * adjacent nodes with an equal mark, so tables are nested in the DOM and occupy no positions.
  */
 export const schema = new Schema({
   nodes: {
-    doc: { content: "line+" },
+    doc: { content: "line+", marks: "container" },
     line: {
-      content: "(text | softBreak)*",
-      attrs: { block: { default: null }, indent: { default: null }, align: { default: null } },
+      content: "(text | softBreak | object)*",
+      attrs: { block: { default: null }, indent: { default: null }, align: { default: null }, extra: { default: {} } },
       defining: true,
       selectable: false,
-      parseDOM: [{ tag: `p, blockquote, ${HEADING_TYPES.join(", ")}`, getAttrs: readLineFormat }],
+      parseDOM: [{ tag: LINE_SELECTOR, getAttrs: readLineFormat }],
       toDOM(line) {
-        const { block, indent, align } = getLineFormat(line);
+        const { block, indent, align, extra } = getLineFormat(line);
         const tag = findHeadingType(block) ?? (block === "quote" ? "blockquote" : "p");
         const dir = getTextDirection(line.textContent);
-        return [tag, { dir, "data-block": block, "data-indent": indent, "data-align": align }, 0];
+        return [tag, { dir, "data-block": block, "data-indent": indent, "data-align": align, "data-list": extra.list && "", "data-note": extra.note }, 0];
       },
     },
     text: {},
@@ -87,8 +128,28 @@ export const schema = new Schema({
       parseDOM: [{ tag: "br[data-soft-break]" }],
       toDOM: () => ["br", { "data-soft-break": "" }],
     },
+    object: {
+      inline: true,
+      selectable: false,
+      attrs: { attributes: {} },
+      leafText: () => OBJECT_CHARACTER,
+      parseDOM: [
+        {
+          tag: OBJECT_SELECTOR,
+          priority: 60,
+          getAttrs(element) {
+            const attributes = readObject(element);
+            return attributes !== null && { attributes };
+          },
+        },
+      ],
+      toDOM: (node) => renderObject(node.attrs.attributes as Attributes),
+    },
   },
   marks: {
+    container: { attrs: { tag: {}, path: {} }, excludes: "", toDOM: renderContainer },
+    anchor: defineAttributeMark(false),
+    attribute: defineAttributeMark(true),
     link: {
       attrs: { value: {} },
       inclusive: false,
@@ -112,6 +173,16 @@ export const schema = new Schema({
         0,
       ],
     },
+    highlight: {
+      attrs: { value: {} },
+      toDOM(mark) {
+        // The page's Content-Security-Policy forbids a `style` attribute, but not this property.
+        const element = document.createElement("span");
+        element.dataset.highlight = element.style.backgroundColor = mark.attrs.value as string;
+        return { dom: element, contentDOM: element };
+      },
+    },
+    caps: { toDOM: () => ["span", { "data-attributes": '{"caps":true}', "data-caps": "" }, 0] },
     bold: defineFlagMark("strong"),
     italic: defineFlagMark("em"),
     underline: defineFlagMark("u"),
@@ -127,6 +198,17 @@ export const schema = new Schema({
   },
 });
 
-export function createLine(format: Attrs | null = null, content?: Fragment | readonly Node[]): Node {
-  return schema.nodes.line.create(format, content);
+/** Returns the marks of the tables, rows and cells along `path`, from the outermost. */
+export function createContainerMarks(path: string | undefined): Mark[] {
+  return (path?.split("/") ?? []).map((_, index, segments) =>
+    schema.marks.container.create({
+      tag: CONTAINER_TAGS[index % CONTAINER_TAGS.length],
+      path: segments.slice(0, index + 1).join("/"),
+    }),
+  );
+}
+
+/** Every line is created here or copied, so that its marks agree with its `cell`. */
+export function createLine(format = DEFAULT_LINE_FORMAT, content?: Fragment | readonly Node[]): Node {
+  return schema.nodes.line.create(format, content, createContainerMarks(format.extra.cell as string | undefined));
 }

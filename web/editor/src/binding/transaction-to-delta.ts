@@ -2,6 +2,7 @@ import { Delta } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import { Transaction } from "prosemirror-state";
 import { ReplaceStep, type Step, type Transform } from "prosemirror-transform";
+import { endsContainer } from "../structure/containers.js";
 import {
   composeDeltas,
   convertIndexToPosition,
@@ -12,6 +13,7 @@ import {
   isLineStart,
 } from "./conversion.js";
 import { DeltaStep } from "./delta-step.js";
+import { findLineStart } from "./line-search.js";
 import { diffWords, replaceChangedText } from "./word-diff.js";
 
 /** `[from, oldEnd)` of the old document became `[from, newEnd)` of the new one. */
@@ -70,16 +72,19 @@ function convertStep(
   return delta.compose(diffFollowingNewline(before, oldEnd, after, newEnd));
 }
 
-/** Returns whether the range is from the end of a line to the end of a line in both documents, and not of the last line. */
+/**
+ * Returns whether the range is from the end of a line to the end of a line in both documents, and not of the last line
+ * of the document, a cell or a note, whose newline must stay the last.
+ */
 function replacesFollowingLines({ from, oldEnd, newEnd }: ChangedRange, before: Node, after: Node): boolean {
   const isLineEnd = (doc: Node, index: number) => isLineStart(doc, index + 1);
   return (
     before.childCount !== after.childCount &&
-    oldEnd < getDeltaLength(before) - 1 &&
     isLineEnd(before, from) &&
     isLineEnd(before, oldEnd) &&
     isLineEnd(after, from) &&
-    isLineEnd(after, newEnd)
+    isLineEnd(after, newEnd) &&
+    !endsContainer(before, findLineStart(before, oldEnd).lineIndex)
   );
 }
 

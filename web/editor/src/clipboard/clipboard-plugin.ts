@@ -1,12 +1,18 @@
-import type { Delta } from "@lattice-docs/client";
-import { type Attrs, DOMSerializer, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
+import { Delta } from "@lattice-docs/client";
+import { type Attrs, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
 import { type EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { parseLines } from "../binding/conversion.js";
-import { DEFAULT_LINE_FORMAT, getLineFormat, isListItem, schema, SOFT_BREAK } from "../binding/schema.js";
-import { clampToText, createTypedLines, dropLines, replaceWithText } from "../editing/replace-lines.js";
-import { dropWholeLines, pasteLines } from "../editing/whole-lines.js";
-import { closeWholeLines, copyOrCut, NumberingSerializer, serializeText } from "./copy.js";
+import { convertLinesToDelta, parseWholeLines } from "../binding/conversion.js";
+import { createLine, getCellPath, getLineFormat, isListItem, SOFT_BREAK } from "../binding/schema.js";
+import { insertObject } from "../editing/commands.js";
+import { deleteRange } from "../editing/delete-range.js";
+import { readImageFile } from "../editing/images.js";
+import { createTypedLines, replaceWithText } from "../editing/replace-lines.js";
+import { clampToText, type TextRange } from "../editing/text-range.js";
+import { deleteWholeLines, dropLines, dropWholeLines, findWholeLines, hasTableAtEdge, pasteLines } from "../editing/whole-lines.js";
+import { haveSameContainer, moveToContainer } from "../structure/containers.js";
+import { copyLines } from "./copied-lines.js";
+import { closeWholeLines, copyOrCut, SelectionSerializer, serializeText } from "./copy.js";
 import { draggedRangeField, draggedRangeKey, getDraggedRange, recordDraggedRange } from "./dragged-range.js";
 import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
 import {
@@ -17,39 +23,29 @@ import {
   PDF_FORMATS,
   UNKNOWN_FORMATS,
 } from "./paste-conversions.js";
+import { adoptNumbering, insertNoteBodies, renewPastedIds } from "./paste-preparation.js";
 import { findLabels, joinWrappedLines } from "./plain-lines.js";
 import { isUnescapedText, normalizePlainText, restoreEdgeSpaces } from "./plain-text.js";
 import { describeRenumbering } from "./renumbering.js";
-import { insertTextAcrossLines, narrowAllSelection } from "./text-input.js";
+import { insertTextAcrossLines, prepareComposition } from "./text-input.js";
 
 export interface ClipboardOptions {
   /** Called after each paste or drop, with a sentence for each thing that it omitted, converted or renumbered. */
   onPaste?: (messages: readonly string[]) => void;
 }
 
-function parseWholeLines({ ops }: Delta): Node[] {
-  return parseLines(ops, DEFAULT_LINE_FORMAT).slice(0, -1);
-}
-
-/** Serializes converted HTML as the schema's own, which ProseMirror then parses without loss. */
-function serializeHtml({ contents }: ConvertedHtml): string {
-  const container = document.createElement("div");
-  DOMSerializer.fromSchema(schema).serializeFragment(Fragment.from(parseWholeLines(contents)), {}, container);
-  // ProseMirror ignores the last <br> of a line.
-  for (const line of container.children)
-    if (line.lastChild instanceof HTMLBRElement) line.append(document.createElement("br"));
-  // This attribute makes ProseMirror keep white space.
-  container.firstElementChild?.setAttribute("data-pm-slice", "1 1 []");
-  return container.innerHTML;
-}
-
 /** What a paste or drop inserts. */
-interface PastedContent {
+interface PastedContent extends Partial<Omit<ConvertedHtml, "conversions">> {
   readonly hasWholeLines: boolean;
   readonly lines: readonly Node[];
   readonly conversions?: Iterable<PasteConversion>;
-  readonly notes?: Delta;
-  readonly clauseNumbers?: ReadonlyMap<number, string>;
+}
+
+interface PasteTarget {
+  readonly position: number;
+  /** The text that is replaced or moved. */
+  readonly removedRange: TextRange | undefined;
+  readonly data: DataTransfer | null;
 }
 
 /** The caret after a cut that joined two lines, and the format that the second one had. */
@@ -85,14 +81,14 @@ function readPlainText(state: EditorState, $position: ResolvedPos, data: DataTra
   return {
     lines: lines
       .slice(0, hasWholeLines ? hasLabels.length : undefined)
-      .map(({ content }) => schema.nodes.line.create(null, content)),
+      .map(({ content }) => createLine(undefined, content)),
     hasWholeLines,
     conversions: [...conversions, LITERAL_LABELS],
   };
 }
 
 function getLines({ content }: Slice): readonly Node[] {
-  return content.firstChild?.isTextblock ? content.content : [schema.nodes.line.create(null, content)];
+  return content.firstChild?.isTextblock ? content.content : [createLine(undefined, content)];
 }
 
 /** ProseMirror leaves a paste during a composition to the browser, which would insert comments and deletions as text. */
@@ -111,7 +107,7 @@ function pasteAfterComposition(view: EditorView, event: ClipboardEvent): boolean
 /** Applies pastes and drops, and reports how they differ from their source. */
 class PasteHandler {
   readonly #options: ClipboardOptions;
-  /** The source of the slice that ProseMirror is parsing, if that is HTML. */
+  /** The HTML of the paste or drop that is being handled, if it has any. */
   #source: ConvertedHtml | null = null;
   /** The data of the latest paste or drop, which is readable only during that event. */
   #eventData: DataTransfer | null = null;
@@ -121,30 +117,30 @@ class PasteHandler {
     this.#options = options;
   }
 
-  /** ProseMirror passes only the HTML to `rewriteHtml`. */
+  /** ProseMirror passes only the HTML to `convertHtml`. */
   setEventData(data: DataTransfer | null): void {
     this.#eventData = data;
   }
 
-  rewriteHtml(html: string): string {
+  convertHtml(html: string): void {
     this.#source = convertHtmlToDelta(html, this.#eventData?.getData("text/plain") ?? "");
-    return serializeHtml(this.#source);
   }
 
   recordCut({ selection: { $from, $to } }: EditorState, { selection }: EditorState): void {
     const joinsLines = $from.depth > 0 && $to.depth > 0 && !$from.sameParent($to);
-    this.#cutJoin = joinsLines ? { $caret: selection.$from, suffixFormat: $to.parent.attrs } : null;
+    this.#cutJoin = joinsLines && haveSameContainer($from.parent, $to.parent) ? { $caret: selection.$from, suffixFormat: $to.parent.attrs } : null;
   }
 
   handlePaste(view: EditorView, event: ClipboardEvent, slice: Slice): void {
     const { selection, tr } = view.state;
     const content = this.#readContent(view, slice, event.clipboardData, selection.$from);
-    const { lines, hasWholeLines } = content;
+    const { hasWholeLines } = content;
     const join = this.#cutJoin;
     // Nodes are immutable, so the same node is the same line, unchanged since the cut.
     const isAtJoin =
       join?.$caret.parent === selection.$to.parent && join.$caret.parentOffset === selection.$to.parentOffset;
-    this.#insertContent(view, content, event.clipboardData, () => {
+    const target = { position: selection.from, removedRange: selection, data: event.clipboardData };
+    this.#insertContent(view, content, target, (lines) => {
       pasteLines(tr, selection, lines, hasWholeLines);
       if (isAtJoin && selection.empty && lines.length > 1 && !hasWholeLines)
         tr.setNodeMarkup(tr.selection.$to.before(), null, join.suffixFormat);
@@ -161,16 +157,13 @@ class PasteHandler {
     if (range && isMove && position >= range.from && position <= range.to) return;
     // `slice` is the selection as it was when the drag started, without the remote edits since then.
     const content = range
-      ? {
-          ...this.#takeSource(),
-          lines: getLines(doc.slice(range.from, range.to, true)),
-          hasWholeLines: range.hasWholeLines,
-        }
+      ? { ...this.#takeSource(), ...readDraggedLines(doc, range), hasWholeLines: range.hasWholeLines }
       : this.#readContent(view, slice, event.dataTransfer, doc.resolve(position));
+    const removedRange = range && isMove ? range : undefined;
     view.focus();
-    this.#insertContent(view, content, event.dataTransfer, () => {
+    this.#insertContent(view, content, { position, removedRange, data: event.dataTransfer }, (lines) => {
       const dropContent = content.hasWholeLines ? dropWholeLines : dropLines;
-      return dropContent(tr, position, content.lines, range && isMove ? range : undefined).setMeta("uiEvent", "drop");
+      return dropContent(tr, position, lines, removedRange).setMeta("uiEvent", "drop");
     });
   }
 
@@ -183,7 +176,7 @@ class PasteHandler {
   /** Returns what to insert at `$position` for `data`, which ProseMirror has parsed to `slice`. */
   #readContent(view: EditorView, slice: Slice, data: DataTransfer | null, $position: ResolvedPos): PastedContent {
     const source = this.#takeSource();
-    const lines = getLines(slice);
+    const lines = source?.contents.ops.length ? parseWholeLines(source.contents.ops) : getLines(slice);
     const [text, html] = [data?.getData("text/plain") ?? "", data?.getData("text/html") ?? ""];
     if (data && text !== "" && (source === null || isUnescapedText(html, text)))
       return readPlainText(view.state, $position, data);
@@ -196,22 +189,33 @@ class PasteHandler {
   #insertContent(
     view: EditorView,
     content: PastedContent,
-    data: DataTransfer | null,
-    createTransaction: () => Transaction,
+    target: PasteTarget,
+    createTransaction: (lines: readonly Node[]) => Transaction,
   ): void {
-    const { lines, hasWholeLines, notes, clauseNumbers } = content;
-    const hasText = lines.some((line) => line.content.size > 0);
+    const { hasWholeLines, notes, clauseNumbers } = content;
+    const hasText = content.lines.some((line) => line.content.size > 0);
     const conversions = new Set(content.conversions);
     // Word adds a picture of the copied text to the clipboard, so a file counts only by itself.
-    if (!hasText && data?.files.length) conversions.add(DROPPED_FILES);
+    if (!hasText && !hasTableAtEdge(content.lines) && target.data?.files.length) {
+      if (target.position !== view.state.selection.from)
+        view.dispatch(view.state.tr.setSelection(TextSelection.create(view.state.doc, target.position)));
+      void this.#insertImages(view, [...target.data.files]);
+      return;
+    }
     const messages = [...conversions].map(({ message }) => message);
-    if (hasText || ((lines.length > 1 || hasWholeLines) && !hasDroppedContent(conversions))) {
-      const transaction = createTransaction();
+    if (hasText || ((content.lines.length > 1 || hasWholeLines) && !hasDroppedContent(conversions))) {
+      const { lines, noteBodies } = fitToDocument(view.state, content, target);
+      const transaction = createTransaction(lines);
       // The selection ends in the last inserted line, or at the start of the next one.
       const { $to } = transaction.selection;
-      const endsBeforeLine = hasWholeLines && $to.parentOffset === 0 && $to.parent.content.size > 0;
+      const endsInTable = getCellPath(lines.at(-1)!) !== undefined;
+      const endsBeforeLine = $to.parentOffset === 0 && (endsInTable || (hasWholeLines && $to.parent.content.size > 0));
       const nextLineIndex = $to.index(0) + (endsBeforeLine ? 0 : 1);
-      if (notes) transaction.insert(endsBeforeLine ? $to.before() : $to.after(), parseWholeLines(notes));
+      if (notes?.ops.length) {
+        const noteLines = parseWholeLines(notes.ops).map((line) => moveToContainer(line, $to.parent));
+        transaction.insert(endsBeforeLine ? $to.before() : $to.after(), noteLines);
+      }
+      insertNoteBodies(transaction, noteBodies);
       view.dispatch(transaction);
       if (view.state.doc === transaction.before) return;
       const isPhrase = lines.length === 1 && !endsBeforeLine && $to.parent.content.size > lines[0]!.content.size;
@@ -220,6 +224,29 @@ class PasteHandler {
     }
     this.#options.onPaste?.(messages);
   }
+
+  async #insertImages(view: EditorView, files: readonly File[]): Promise<void> {
+    const images = await Promise.allSettled(files.map(readImageFile));
+    if (view.isDestroyed || !view.editable) return;
+    for (const image of images) if (image.status === "fulfilled") insertObject(image.value)(view.state, view.dispatch);
+    this.#options.onPaste?.(images.some(({ status }) => status === "rejected") ? [DROPPED_FILES.message] : []);
+  }
+}
+
+function readDraggedLines(doc: Node, range: TextRange): Pick<PastedContent, "lines" | "noteBodies"> {
+  const { lines, notes } = copyLines(doc, range);
+  return { lines: lines.map(({ node }) => node), noteBodies: convertLinesToDelta(notes.map(({ node }) => node)) };
+}
+
+function fitToDocument(state: EditorState, content: PastedContent, { position, removedRange }: PasteTarget) {
+  const { doc } = state;
+  const getRemainingDoc = () => {
+    if (removedRange === undefined || removedRange.from === removedRange.to) return doc;
+    const wholeLines = findWholeLines(doc, removedRange);
+    return (wholeLines ? deleteWholeLines(state.tr, wholeLines) : deleteRange(state.tr, removedRange)).doc;
+  };
+  const lines = content.isForeign ? adoptNumbering(content.lines, doc, doc.resolve(position).index(0)) : content.lines;
+  return renewPastedIds(lines, content.noteBodies ?? new Delta(), getRemainingDoc, content.referenceLabels);
 }
 
 function hasDroppedContent(conversions: ReadonlySet<PasteConversion>): boolean {
@@ -228,7 +255,7 @@ function hasDroppedContent(conversions: ReadonlySet<PasteConversion>): boolean {
 
 /** Converts what is pasted, dropped or copied between the schema and other applications. */
 export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
-  const clipboardSerializer = new NumberingSerializer();
+  const clipboardSerializer = new SelectionSerializer();
   const pasteHandler = new PasteHandler(options);
   return new Plugin({
     key: draggedRangeKey,
@@ -242,7 +269,8 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
       return {};
     },
     props: {
-      transformPastedHTML: (html) => pasteHandler.rewriteHtml(html),
+      // ProseMirror has nothing left to parse.
+      transformPastedHTML: (html) => (pasteHandler.convertHtml(html), ""),
       clipboardTextParser: (text, $position, _isPlain, { state }) =>
         new Slice(Fragment.from(createPlainLines(state, $position, normalizePlainText(text))), 1, 1),
       handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
@@ -254,7 +282,7 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
         paste: (view, event) => (pasteHandler.setEventData(event.clipboardData), pasteAfterComposition(view, event)),
         drop: (_view, event) => pasteHandler.setEventData(event.dataTransfer),
         beforeinput: insertTextAcrossLines,
-        compositionstart: narrowAllSelection,
+        compositionstart: prepareComposition,
       },
       transformCopied: (slice, { state }) => closeWholeLines(slice, state.selection),
       clipboardSerializer,

@@ -1,6 +1,6 @@
 import { type EditorState, PluginKey, type StateField } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { clampToText, type TextRange } from "../editing/replace-lines.js";
+import { clampToText, type TextRange } from "../editing/text-range.js";
 import { extendToLines, findWholeLines } from "../editing/whole-lines.js";
 
 /**

@@ -1,4 +1,5 @@
-import type { Attributes } from "@lattice-docs/client";
+import { type Attributes, isValidAttribute } from "@lattice-docs/client";
+import { filterAttributes, parseAttributes } from "../binding/objects.js";
 import {
   ALIGNMENTS,
   clampIndent,
@@ -19,9 +20,18 @@ const TAG_ATTRIBUTES = new Map<string, Attributes>([
   ["s", { strike: true }],
   ["strike", { strike: true }],
   ["del", { strike: true }],
+  ["mark", { highlight: "#ffff00" }],
   ["sub", { script: "sub" }],
   ["sup", { script: "super" }],
 ]);
+/** The names that Word's HTML has for its highlights. */
+const HIGHLIGHT_COLORS = new Map(
+  Object.entries({
+    ...{ yellow: "#ffff00", lime: "#00ff00", aqua: "#00ffff", fuchsia: "#ff00ff", blue: "#0000ff", red: "#ff0000" },
+    ...{ navy: "#000080", teal: "#008080", green: "#008000", purple: "#800080", maroon: "#800000", olive: "#808000" },
+    ...{ gray: "#808080", silver: "#c0c0c0", lightgrey: "#c0c0c0", black: "#000000" },
+  }),
+);
 const MIN_BOLD_WEIGHT = 600;
 const MIN_SCRIPT_RAISE_POINTS = 2;
 /** A smaller offset of a separate word of full size only aligns it. */
@@ -50,8 +60,19 @@ export function readInlineAttributes(element: Element, style: Style, inherited: 
   if (verticalAlign === "sub" || verticalAlign === "super") attributes.script = verticalAlign;
   const raise = readRaisePoints(element, style);
   if (Math.abs(raise) >= MIN_SCRIPT_RAISE_POINTS) attributes.script = raise > 0 ? "super" : "sub";
+  if (element.matches("span, font, mark")) {
+    attributes.highlight = readHighlight(element, style) ?? attributes.highlight;
+    Object.assign(attributes, parseAttributes(element.getAttribute("data-attributes"), "inline", "any"));
+  }
   if (element.localName === "a") attributes.link = normalizeLink(element.getAttribute("href") ?? "");
   return Object.fromEntries(Object.entries(attributes).filter(([, value]) => value));
+}
+
+/** A browser writes the page's own background around what it copies, as `rgb()`. That is no highlight. */
+function readHighlight(element: Element, style: Style): string | undefined {
+  const text = element.getAttribute("data-highlight") ?? style.get("background-color") ?? style.get("background") ?? "";
+  const color = HIGHLIGHT_COLORS.get(style.get("mso-highlight") ?? text) ?? text;
+  return color !== "#ffffff" && isValidAttribute("highlight", color) ? color : undefined;
 }
 
 /** Returns how far `element` is above the baseline. Exponents and the marks of notes are also written this way. */
@@ -90,11 +111,17 @@ export function readBlockFormat(
   const align = textAlign
     ? (ALIGNMENTS.find((alignment) => alignment === textAlign) ?? null)
     : (ownFormat.align ?? inherited.align);
-  if (label) return { block: label.block ?? readBlockType(element), indent: label.indent, align };
+  // Only the elements of a table put a line into a cell.
+  const extra = filterAttributes(
+    parseAttributes(element.getAttribute("data-attributes"), "line", "any"),
+    (key) => !["cell", "merged", "removed"].includes(key),
+  );
+  if (label) return { block: label.block ?? readBlockType(element), indent: label.indent, align, extra };
   return {
     block: ownFormat.block ?? inherited.block ?? readBlockType(element),
     indent: ownFormat.indent ?? (inherited.block ? inherited.indent : (readMarginIndent(style) ?? inherited.indent)),
     align,
+    extra,
   };
 }
 

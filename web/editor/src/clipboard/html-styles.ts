@@ -12,6 +12,7 @@ const AUTOMATIC_UNDERLINE_SELECTOR = /(^|[\s>])(a|ins)([.:[]\S*)?$|\.mso(ins|hyp
 const SCREEN_MEDIA_RULE = /^@media\s+(\w+\s*,\s*)*(only\s+)?(screen|all)\s*(,|$)/i;
 /** Exceeds that of any selector. */
 const IMPORTANT_SPECIFICITY = 1e6;
+export const TWIPS_PER_POINT = 20;
 /** Relative units assume a font of 12 points. */
 const POINTS_PER_UNIT = new Map([
   ["pt", 1],

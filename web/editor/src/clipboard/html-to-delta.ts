@@ -1,9 +1,13 @@
-import { type Attributes, type Delta, normalizeText } from "@lattice-docs/client";
+import { type Attributes, createId, type Delta, isValidAttribute, normalizeText, OBJECT_CHARACTER } from "@lattice-docs/client";
+import { filterAttributes, OBJECT_SELECTOR, readObject } from "../binding/objects.js";
 import { clampIndent, DEFAULT_LINE_FORMAT, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { replaceFormFields } from "./form-fields.js";
 import { readBlockFormat, readInlineAttributes } from "./html-formats.js";
 import { hasGap, hasItemGaps, hasUncertainGap, isDropCapital } from "./html-gaps.js";
+import { findNoteBodies, isBackLink, isEndnote } from "./html-notes.js";
+import { readImage } from "./html-images.js";
 import { createStyleReader, type Style, type StyleReader } from "./html-styles.js";
+import { readTableGrid } from "./html-tables.js";
 import { BLOCK_SELECTOR, FIELD_SELECTOR, PARAGRAPH_SELECTOR } from "./html-text.js";
 import { LineBuilder } from "./line-builder.js";
 import { formatCheckBox, isListMarker, type ListLabel, readListLabel } from "./list-labels.js";
@@ -20,10 +24,11 @@ import {
   UNCERTAIN_GAPS,
   UNKNOWN_LIST_START,
   UNKNOWN_SYMBOLS,
+  WIDE_TABLES,
 } from "./paste-conversions.js";
+import { formatReferenceKey } from "./paste-preparation.js";
 import { restoreWords } from "./restore-words.js";
 import { decodeSymbols, readFontName } from "./symbol-fonts.js";
-import { computeColumnIndexes } from "./table-columns.js";
 
 const LIBREOFFICE_GENERATOR = /<meta name="generator" content="(Libre|Open)Office/i;
 /** LibreOffice does not escape a comment, so it extends to the last `-->` before the next one. */
@@ -39,13 +44,18 @@ const AFFIXES_BY_SELECTOR = [
   ["rt", "(", ")"],
   ["a.sdfootnotesym, a.sdendnotesym", "", " "],
 ] as const;
+const MAX_TABLE_DEPTH = 8;
 const COLLAPSIBLE_WHITESPACE = /[ \t\r\n\f]+/g;
 
 export interface ConvertedHtml {
   /** Whole lines. */
   readonly contents: Delta;
-  /** The lines of footnotes and endnotes, which must not be joined to the text at the paste. */
+  /** The bodies of the notes whose marks are in `contents`. */
+  readonly noteBodies: Delta;
+  /** The lines of notes without a mark, which must not be joined to the text at the paste. */
   readonly notes: Delta;
+  /** The text that the source displays for each cross-reference, by `formatReferenceKey`. */
+  readonly referenceLabels: ReadonlyMap<string, string>;
   readonly conversions: ReadonlySet<PasteConversion>;
   /** False for a copy from an editor like this one. */
   readonly isForeign: boolean;
@@ -65,16 +75,14 @@ interface Context {
   readonly isInvisible?: boolean;
   readonly preservesWhitespace: boolean;
   readonly isInsideParagraph: boolean;
-  readonly isInsideCell: boolean;
-  /** Those of the innermost table. */
-  readonly columnIndexes?: ReadonlyMap<Element, number>;
+  /** The attributes that put a line into its cell or note. */
+  readonly container: Attributes;
   /** The index of the innermost list item's first line, which is the only one with its label. */
   readonly itemLineIndex?: number;
 }
 
 /**
- * Converts HTML to whole lines with the formats of the schema. A table row becomes one line with
- * tabs between its columns. `DOMParser` runs no script and loads no resource.
+ * Converts HTML to whole lines with the formats of the schema. `DOMParser` runs no script and loads no resource.
  *
  * @param plainText the text that the source has put beside `html`, or the empty string
  */
@@ -106,6 +114,12 @@ class HtmlConverter {
   readonly #readStyle: StyleReader;
   readonly #conversions = new Set<PasteConversion>();
   readonly #notes = new LineBuilder();
+  readonly #noteBodies = new LineBuilder();
+  readonly #referenceLabels = new Map<string, string>();
+  #bodiesByMark = new Map<Element, HTMLElement>();
+  /** Each is converted where its mark is. */
+  #markedBodies = new Set<Element>();
+  #isForeign = true;
   #droppedElementCount = 0;
   #mayStartWithinList = false;
 
@@ -116,6 +130,9 @@ class HtmlConverter {
   convertBody(body: HTMLElement): ConvertedHtml {
     const sliceDepths = body.querySelector<HTMLElement>("[data-pm-slice]")?.dataset.pmSlice;
     const isForeign = sliceDepths === undefined;
+    this.#isForeign = isForeign;
+    this.#bodiesByMark = findNoteBodies(body, this.#readStyle);
+    this.#markedBodies = new Set(this.#bodiesByMark.values());
     const context: Context = {
       builder: new LineBuilder(),
       attributes: {},
@@ -124,7 +141,7 @@ class HtmlConverter {
       isUppercase: false,
       preservesWhitespace: !isForeign,
       isInsideParagraph: false,
-      isInsideCell: false,
+      container: {},
     };
     this.#visitChildren(body, context);
     endParagraph(context);
@@ -140,7 +157,8 @@ class HtmlConverter {
         (!isPhrase && (structuredLineIndexes.has(0) || structuredLineIndexes.has(lineCount - 1)))
       : sliceDepths.startsWith("0 0");
     const conversions = this.#conversions;
-    return { contents: main.delta, notes: notes.delta, conversions, isForeign, hasWholeLines, clauseNumbers };
+    if (this.#notes.lineCount === 0) conversions.delete(NOTES);
+    return { contents: main.delta, noteBodies: this.#noteBodies.delta, referenceLabels: this.#referenceLabels, notes: notes.delta, conversions, isForeign, hasWholeLines, clauseNumbers };
   }
 
   #isMarker(element: Element): boolean {
@@ -189,6 +207,7 @@ class HtmlConverter {
   }
 
   #visitElement(element: HTMLElement, outer: Context): void {
+    if (this.#markedBodies.has(element) || (outer.container.note !== undefined && isBackLink(element))) return;
     let style = this.#readStyle(element);
     const isInvisible = outer.isInvisible
       ? style.get("visibility") !== "visible"
@@ -204,18 +223,27 @@ class HtmlConverter {
     const { builder, attributes } = context;
     if (hasUncertainGap(element, this.#readStyle)) this.#conversions.add(UNCERTAIN_GAPS);
     const replacementText = readReplacementText(element, style);
-    if (conversion === NOTES && builder !== this.#notes) {
-      const position = { lineFormat: DEFAULT_LINE_FORMAT, isInsideCell: false, itemLineIndex: undefined };
-      const noteContext = { ...context, ...position, builder: this.#notes };
+    const object = this.#readObject(element, style, context);
+    const { note } = outer.container.note === undefined && element.matches("[data-note]") ? element.dataset : {};
+    if (object !== null) {
+      // A note's mark is raised by itself.
+      const isMark = (object.footnote ?? object.endnote) !== undefined;
+      const formats = filterAttributes(isMark ? outer.attributes : attributes, (key) => !isMark || key !== "script");
+      builder.appendText(OBJECT_CHARACTER, { ...formats, ...object });
+    } else if (isValidAttribute("note", note)) {
+      const noteContext = { ...context, builder: this.#noteBodies, container: { note } };
+      this.#visitBlock(element, style, noteContext, noteContext);
+    } else if (conversion === NOTES && builder !== this.#notes) {
+      const noteContext = createContainerContext(context, this.#notes, {});
       this.#visitBlock(element, style, noteContext, noteContext);
     } else if (replacementText !== null) {
       appendPreserved(replacementText, context);
     } else if (element.localName === "br") {
       visitBreak(element, style, context);
-    } else if (element instanceof HTMLTableCellElement) {
-      this.#visitCell(element, context);
+    } else if (element instanceof HTMLTableElement) {
+      this.#visitTable(element, style, outer, context);
     } else if (
-      element.matches(BLOCK_SELECTOR) ||
+      element.matches(`${BLOCK_SELECTOR}, td, th`) ||
       /^(block|flex|grid|list-item|table-row)$/.test(style.get("display") ?? "")
     ) {
       this.#visitBlock(element, style, outer, context);
@@ -230,16 +258,54 @@ class HtmlConverter {
     }
   }
 
-  #visitCell(cell: HTMLTableCellElement, context: Context): void {
-    const { builder, columnIndexes, isInsideCell } = context;
-    const getColumnIndex = (element: Element | null) => (element && columnIndexes?.get(element)) ?? 0;
-    const tabCount = Math.max(0, getColumnIndex(cell) - getColumnIndex(cell.previousElementSibling));
-    // A row of one cell is only a frame around paragraphs.
-    const isFrame = tabCount === 0 && cell.parentElement!.childElementCount === 1;
-    // Tabs in a nested table would shift the outer table's columns.
-    if (isInsideCell && tabCount > 0) builder.startCell(" |".repeat(tabCount) + " ");
-    else if (!isInsideCell && !isFrame) builder.startCell("\t".repeat(tabCount));
-    this.#visitChildren(cell, { ...context, isInsideCell: isInsideCell || !isFrame });
+  /** Returns the attributes of the object that `element` is, if any. Converts the body of a note's mark. */
+  #readObject(element: HTMLElement, style: Style, context: Context): Attributes | null {
+    const body = this.#bodiesByMark.get(element);
+    if (body !== undefined) {
+      const note = createId();
+      const noteContext = { ...createContainerContext(context, this.#noteBodies, { note }), attributes: {} };
+      const { lineCount } = this.#noteBodies;
+      this.#visitChildren(body, noteContext);
+      if (this.#noteBodies.lineHasContent || this.#noteBodies.lineCount === lineCount) endLine(noteContext);
+      return { [isEndnote(body) ? "endnote" : "footnote"]: note };
+    }
+    if (element.localName === "br" && style.get("page-break-before") === "always") return { break: "page" };
+    const object = element.matches(OBJECT_SELECTOR) ? readObject(element) : null;
+    if (object?.ref !== undefined && !element.hasAttribute("data-missing"))
+      this.#referenceLabels.set(formatReferenceKey(object), normalizeText(element.textContent).replaceAll("\n", " "));
+    return object ?? readImage(element, style);
+  }
+
+  #visitTable(table: HTMLTableElement, style: Style, outer: Context, context: Context): void {
+    const isKept = (element: Element) => {
+      const elementStyle = this.#readStyle(element);
+      return !this.#recordConversion(element, elementStyle)?.dropsContent && !isIgnored(element, elementStyle);
+    };
+    const parentCell = context.container.cell as string | undefined;
+    const depth = (parentCell?.split("/").length ?? 0) / 3;
+    const grid = depth < MAX_TABLE_DEPTH ? readTableGrid(table, this.#readStyle, isKept) : null;
+    if (grid === null) this.#conversions.add(WIDE_TABLES);
+    // Other applications use a table of one column as a frame around paragraphs.
+    if (grid === null || (grid.columnWidths.length < 2 && !table.parentElement!.matches(".lattice-table"))) {
+      this.#visitBlock(table, style, outer, context);
+      return;
+    }
+    endParagraph(outer);
+    if (table.caption) this.#visitElement(table.caption, context);
+    const path = (parentCell === undefined ? "" : `${parentCell}/`) + createId();
+    const { builder } = context;
+    grid.rows.forEach(({ element: row, entries }, rowIndex) => {
+      const rowContext = createInnerContext(row, this.#readStyle(row), context);
+      grid.columnWidths.forEach((cellWidth, columnIndex) => {
+        const entry = entries[columnIndex];
+        const attributes = { note: context.container.note, cell: `${path}/${rowIndex}/${columnIndex}`, cellWidth };
+        const merged = typeof entry === "string" ? entry : undefined;
+        const container = filterAttributes({ ...attributes, merged }, (_, value) => value !== undefined);
+        const cellContext = createContainerContext(rowContext, builder, container);
+        if (entry instanceof HTMLElement) this.#visitElement(entry, cellContext);
+        if (builder.lastFormat?.extra.cell !== container.cell) endLine(cellContext);
+      });
+    });
   }
 
   #visitBlock(element: HTMLElement, style: Style, outer: Context, inner: Context): void {
@@ -253,37 +319,44 @@ class HtmlConverter {
       lineFormat: readBlockFormat(element, style, outer.lineFormat, label),
       isInsideParagraph: element.matches(PARAGRAPH_SELECTOR),
       ...(label && { itemLineIndex: lineIndex }),
-      ...(element instanceof HTMLTableElement && { columnIndexes: computeColumnIndexes(element) }),
     };
+    // LibreOffice also states this of the first paragraph of a page style.
+    if (style.get("page-break-before") === "always" && lineIndex > 0 && context.isInsideParagraph)
+      builder.appendText(OBJECT_CHARACTER, { break: "page" });
     const hasLiteralLabel = label?.block === null && label.text !== "";
-    if (hasLiteralLabel) builder.startLabel(label.text + (context.isInsideCell ? " " : "\t"));
+    if (hasLiteralLabel) builder.startLabel(`${label.text}\t`);
     this.#visitChildren(
       element,
       context,
-      /flex|grid|table-row/.test(style.get("display") ?? "") && !element.matches("tr") ? "space" : undefined,
+      /flex|grid|table-row/.test(style.get("display") ?? "") ? "space" : undefined,
     );
     // A paragraph whose whole content was dropped, such as a deleted clause, leaves no empty line.
     const isIntact = this.#droppedElementCount === droppedElementCount;
     if (hasLiteralLabel) builder.endLabel(isIntact);
     const isEmptyParagraph = builder.lineCount === lineIndex && isIntact && element.matches("p, [data-block]");
-    if (isEmptyParagraph && !context.isInsideCell) endLine(context);
+    if (isEmptyParagraph) endLine(context);
     else endParagraph(context);
     if (label?.block === "ordered" && label.text !== "" && builder.lineCount > lineIndex) {
       builder.clauseNumbers.set(lineIndex, label.text);
     }
   }
 
-  #readLabel(element: HTMLElement, { builder, isInsideCell }: Context): ListLabel | null {
+  #readLabel(element: HTMLElement, { builder, container }: Context): ListLabel | null {
     const label = readListLabel(element, this.#readStyle);
     if (label === null) return null;
     if (label.isApproximate) this.#conversions.add(APPROXIMATE_LABELS);
     const isFirstLine = builder !== this.#notes && builder.lineCount === 0 && !builder.lineHasContent;
     if (label.assumesListStart && isFirstLine) this.#mayStartWithinList = true;
-    // A row is one line, and a note is not a clause, so neither has computed labels.
-    const block = isInsideCell || builder === this.#notes ? null : label.block;
+    // Another application's note is not a clause, so it has no computed labels.
+    const block = builder === this.#notes || (container.note !== undefined && this.#isForeign) ? null : label.block;
     if (block === null && label.text !== "") this.#conversions.add(LITERAL_LABELS);
     return { ...label, block };
   }
+}
+
+function createContainerContext(context: Context, builder: LineBuilder, container: Attributes): Context {
+  const position = { lineFormat: DEFAULT_LINE_FORMAT, isInsideParagraph: false, itemLineIndex: undefined };
+  return { ...context, ...position, builder, container };
 }
 
 function createInnerContext(element: Element, style: Style, outer: Context): Context {
@@ -301,13 +374,13 @@ function createInnerContext(element: Element, style: Style, outer: Context): Con
 }
 
 function appendPreserved(text: string, context: Context): void {
-  const { builder, attributes, isInsideCell } = context;
+  const { builder, attributes } = context;
   normalizeText(text)
     .split("\n")
     .forEach((segment, index) => {
-      if (index > 0 && (context.isInsideParagraph || isInsideCell)) builder.appendBreak(attributes);
+      if (index > 0 && context.isInsideParagraph) builder.appendBreak(attributes);
       else if (index > 0) endLine(context);
-      builder.appendText(isInsideCell ? segment.replaceAll("\t", " ") : segment, attributes);
+      builder.appendText(segment, attributes);
     });
 }
 
@@ -316,17 +389,17 @@ function visitBreak(element: Element, style: Style, context: Context): void {
   const isLayoutBreak = element.hasAttribute("clear") || style.has("page-break-before");
   if (builder.lineHasContent) builder.appendBreak(context.attributes);
   else if (isLayoutBreak) return;
-  else if (context.isInsideParagraph || context.isInsideCell) builder.appendBreak(context.attributes);
+  else if (context.isInsideParagraph) builder.appendBreak(context.attributes);
   // Google Docs writes an empty paragraph as a <br> between paragraphs.
   else endLine(context);
 }
 
 function endParagraph(context: Context): void {
-  if (context.isInsideCell) context.builder.separateParagraphs();
-  else if (context.builder.lineHasContent) endLine(context);
+  if (context.builder.lineHasContent) endLine(context);
 }
 
-function endLine({ builder, lineFormat, itemLineIndex = Infinity }: Context): void {
+function endLine({ builder, lineFormat: ownFormat, container, itemLineIndex = Infinity }: Context): void {
+  const lineFormat = { ...ownFormat, extra: { ...container, ...ownFormat.extra } };
   const continuesItem = builder.lineCount > itemLineIndex && lineFormat.block !== null;
   const indent = clampIndent((lineFormat.indent ?? 0) + 1);
   builder.endLine(continuesItem ? { ...lineFormat, block: null, indent } : lineFormat);

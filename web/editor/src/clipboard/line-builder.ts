@@ -1,16 +1,16 @@
 import { type Attributes, Delta } from "@lattice-docs/client";
-import { type LineFormat, SOFT_BREAK } from "../binding/schema.js";
+import { formatLineAttributes, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
 
 /** Accumulates lines, and collapses white space as a browser does. */
 export class LineBuilder {
   readonly delta = new Delta();
   /** The numbers that the source displays, by line index. */
   readonly clauseNumbers = new Map<number, string>();
-  /** The indexes of lines that begin with a label or hold a table row. */
+  /** The indexes of lines that begin with a label. */
   readonly structuredLineIndexes = new Set<number>();
   lineCount = 0;
   lineHasContent = false;
-  #cellHasText = false;
+  lastFormat: LineFormat | undefined;
   #acceptsSpace = false;
   #pendingSpace: Attributes | null = null;
   #pendingBreaks: Attributes[] = [];
@@ -33,7 +33,7 @@ export class LineBuilder {
     this.delta.insert(text, attributes);
     this.#pendingSpace = null;
     this.#pendingLabel = "";
-    this.lineHasContent = this.#cellHasText = this.#acceptsSpace = true;
+    this.lineHasContent = this.#acceptsSpace = true;
   }
 
   /** Appends a space, if text is on both sides of it. */
@@ -46,15 +46,10 @@ export class LineBuilder {
     this.#pendingGap ??= attributes;
   }
 
-  /** Appends a soft break, if text of this line or cell follows it. LibreOffice writes an empty paragraph as two breaks. */
+  /** Appends a soft break, if text of this line follows it. LibreOffice writes an empty paragraph as two breaks. */
   appendBreak(attributes: Attributes): void {
     this.#pendingBreaks.push(attributes);
     this.lineHasContent = true;
-  }
-
-  /** Appends a soft break, if text of this cell is on both sides of it. */
-  separateParagraphs(): void {
-    if (this.#cellHasText && this.#pendingBreaks.length === 0) this.#pendingBreaks.push({});
   }
 
   /** Puts `label` before the next text, which may be in a nested paragraph. */
@@ -70,24 +65,13 @@ export class LineBuilder {
     if (isKept) this.appendText(label, {});
   }
 
-  startCell(separator: string): void {
-    this.delta.insert(separator);
-    this.structuredLineIndexes.add(this.lineCount);
-    this.lineHasContent ||= separator !== "";
-    this.#startSegment();
-  }
-
   endLine(format: LineFormat): void {
-    this.delta.insert("\n", Object.fromEntries(Object.entries(format).filter(([, value]) => value !== null)));
+    this.delta.insert("\n", formatLineAttributes(format));
     if (format.block !== null) this.structuredLineIndexes.add(this.lineCount);
     this.lineCount++;
-    this.lineHasContent = false;
-    this.#startSegment();
-  }
-
-  #startSegment(): void {
+    this.lastFormat = format;
+    this.lineHasContent = this.#acceptsSpace = false;
     this.#pendingBreaks = [];
-    this.#cellHasText = this.#acceptsSpace = false;
   }
 
   #flushBreaks(): void {

@@ -1,5 +1,5 @@
+import { formatCount } from "@lattice-docs/client";
 import { clampIndent, HEADING_TYPES, isListItem, readLineFormat } from "../binding/schema.js";
-import { formatLetters, formatRoman } from "../editing/clause-numbers.js";
 import type { Style, StyleReader } from "./html-styles.js";
 import { findConversion } from "./paste-conversions.js";
 import { decodeSymbols, readFontName } from "./symbol-fonts.js";
@@ -48,6 +48,8 @@ export function readListLabel(element: HTMLElement, readStyle: StyleReader): Lis
   const text = readMarkerText(element, readStyle);
   const ownFormat = readLineFormat(element);
   if (isListItem(ownFormat)) return { block: ownFormat.block as ListLabel["block"], indent: ownFormat.indent, text };
+  // The marker of a numbered heading, or of a note, that this editor has copied.
+  if (element.hasAttribute("data-attributes")) return null;
   // Word writes a list item as a paragraph with `mso-list: l0 level2` and its marker as text.
   if (text === "") return null;
   const level = /level(\d+)/.exec(readStyle(element).get("mso-list") ?? "")?.[1];
@@ -96,7 +98,7 @@ function readHtmlLabel(item: HTMLLIElement, readStyle: StyleReader): ListLabel {
   if (type === "none" && TYPED_LABEL.test(item.textContent)) return { block: null, indent, text: "" };
   const ordinal = countItems(item);
   ordinalsByItem.set(item, ordinal);
-  const count = formatCount(ordinal, type);
+  const count = formatOrdinal(ordinal, type);
   // Word for the web states the pattern, such as "第%1条".
   const text = item.dataset.leveltext?.replace(/%\d(?!.*%\d)/, count).replace(/%\d\.?/g, "") ?? `${count}.`;
   const isApproximate = !/(^|\s)(decimal|(lower|upper)-(alpha|latin|roman))/.test(type);
@@ -132,12 +134,8 @@ function countItems(item: HTMLLIElement): number {
   return (list.hasAttribute("start") && list instanceof HTMLOListElement ? list.start : defaultStart) + offset - step;
 }
 
-function formatCount(count: number, type: string): string {
-  if (count < 1 || count > MAX_ALPHABETIC_NUMBER) return String(count);
-  const text = /alpha|latin/.test(type)
-    ? formatLetters(count)
-    : /roman/.test(type)
-      ? formatRoman(count)
-      : String(count);
+function formatOrdinal(ordinal: number, type: string): string {
+  if (ordinal < 1 || ordinal > MAX_ALPHABETIC_NUMBER || !/alpha|latin|roman/.test(type)) return String(ordinal);
+  const text = formatCount(ordinal, /roman/.test(type) ? "lowerRoman" : "lowerAlphabetic");
   return type.startsWith("upper") ? text.toUpperCase() : text;
 }

@@ -1,3 +1,4 @@
+import { isValidAttribute } from "@lattice-docs/client";
 import { normalizeLink } from "../binding/schema.js";
 import type { Style } from "./html-styles.js";
 import type { WordReport } from "./restore-words.js";
@@ -24,10 +25,22 @@ const DELETION_SELECTOR = [
   "body:has(ins, [class^=Mso], [style*='mso-'], o\\:p) del",
 ].join(", ");
 
+/** Returns the image that `element` embeds. Any other source would have to be fetched. */
+export function readImageSource(element: Element): string | null {
+  const source = element.localName === "img" ? element.getAttribute("src")?.replace(/\s/g, "") : undefined;
+  return isValidAttribute("image", source) ? source! : null;
+}
+
+export const WIDE_TABLES: PasteConversion = {
+  message: "The cells of a table of more than 63 columns or 8 levels became paragraphs.",
+  dropsContent: false,
+};
+
 export const DROPPED_FILES: PasteConversion = {
   message: "Images and embedded files were left out.",
   dropsContent: true,
-  matches: (element) => element.matches("img, svg, video, audio, canvas, iframe, object, embed"),
+  matches: (element) =>
+    element.matches("img, svg, video, audio, canvas, iframe, object, embed") && readImageSource(element) === null,
 };
 
 /** LibreOffice's notes, those of pages that Google Docs exports, and those of web pages. Word's have a style. */
@@ -37,7 +50,7 @@ const NOTE_SELECTOR = [
 ].join(", ");
 
 export const NOTES: PasteConversion = {
-  message: "Footnotes and endnotes became paragraphs at the end.",
+  message: "Footnotes and endnotes whose marks were not copied became paragraphs.",
   dropsContent: false,
   matches: (element, style) => /^(foot|end)note/.test(style.get("mso-element") ?? "") || element.matches(NOTE_SELECTOR),
 };
@@ -126,11 +139,6 @@ const CONVERSIONS: readonly PasteConversion[] = [
     message: "Browsers may copy the initial values of form fields, so check them.",
     dropsContent: false,
     matches: (element) => element.matches("select, textarea, input:not([type=hidden], [type=password])"),
-  },
-  {
-    message: "Table rows became lines with tabs.",
-    dropsContent: false,
-    matches: (element) => element.matches(":is(td, th) + :is(td, th)"),
   },
   {
     message: "Links other than to web and email addresses became ordinary text.",

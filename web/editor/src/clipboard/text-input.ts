@@ -1,7 +1,10 @@
 // Text that an input method or a text expander delivers without a key press.
 import { AllSelection, TextSelection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { clampToText, replaceWithText } from "../editing/replace-lines.js";
+import { replaceWithText } from "../editing/replace-lines.js";
+import { clampToText } from "../editing/text-range.js";
+import { deleteRange } from "../editing/delete-range.js";
+import { crossesContainers } from "../structure/containers.js";
 import { normalizePlainText } from "./plain-text.js";
 
 /** The browser would join and split the lines itself, and reorder text or turn soft breaks into paragraphs. */
@@ -15,10 +18,14 @@ export function insertTextAcrossLines(view: EditorView, event: InputEvent): bool
   return true;
 }
 
-/** Deleting an `AllSelection` leaves no caret within a line, so Firefox would commit the composition's first character. */
-export function narrowAllSelection(view: EditorView): void {
+/**
+ * ProseMirror deletes the selection when a composition starts, which would join cells. Deleting an `AllSelection` leaves no
+ * caret within a line, so Firefox would commit the composition's first character.
+ */
+export function prepareComposition(view: EditorView): void {
   const { doc, selection, tr } = view.state;
-  if (!(selection instanceof AllSelection)) return;
+  if (crossesContainers(doc, selection)) view.dispatch(deleteRange(tr, selection));
+  if (!(view.state.selection instanceof AllSelection)) return;
   const { from, to } = clampToText(doc, selection);
   view.dispatch(tr.setSelection(TextSelection.create(doc, from, to)));
 }

@@ -1,3 +1,4 @@
+import type { Mark } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
 import { createMark } from "../binding/conversion.js";
 import type { Alignment, BlockType } from "../binding/schema.js";
@@ -8,6 +9,7 @@ import {
   getSelectedFormat,
   getSelectedMarks,
   insertNoBreakSpace,
+  insertObject,
   insertSoftBreak,
   setBlock,
   toggleBlock,
@@ -53,6 +55,12 @@ function defineAlignAction(label: string, shortcut: string, align: Alignment | n
   };
 }
 
+const YELLOW_HIGHLIGHT = createMark("highlight", "#ffff00");
+
+function findHighlight(state: EditorState): Mark | undefined {
+  return YELLOW_HIGHLIGHT.type.isInSet(getSelectedMarks(state));
+}
+
 export const ACTIONS = {
   bold: defineMarkAction("Bold", "Mod-b", "bold"),
   italic: defineMarkAction("Italic", "Mod-i", "italic"),
@@ -60,6 +68,12 @@ export const ACTIONS = {
   strike: defineMarkAction("Strikethrough", "Mod-Shift-x", "strike"),
   subscript: defineMarkAction("Subscript", "Mod-,", "script", "sub"),
   superscript: defineMarkAction("Superscript", "Mod-.", "script", "super"),
+  highlight: {
+    label: "Highlight",
+    shortcut: "Mod-Alt-h",
+    command: (state, dispatch) => toggleInlineFormat(findHighlight(state) ?? YELLOW_HIGHLIGHT)(state, dispatch),
+    isActive: (state) => findHighlight(state) !== undefined,
+  },
   clearFormats: { label: "Clear formatting", shortcut: "Mod-\\", command: clearInlineFormats },
   body: { label: "Body text", shortcut: "Mod-Alt-0", command: setBlock(null) },
   heading1: { label: "Heading 1", shortcut: "Mod-Alt-1", command: setBlock("h1") },
@@ -75,6 +89,7 @@ export const ACTIONS = {
   alignRight: defineAlignAction("Align right", "Mod-Shift-r", "right"),
   justify: defineAlignAction("Justify", "Mod-Shift-j", "justify"),
   softBreak: { label: "Line break within a paragraph", shortcut: "Shift-Enter", command: insertSoftBreak },
+  pageBreak: { label: "Page break", shortcut: "Mod-Enter", command: insertObject({ break: "page" }) },
   noBreakSpace: { label: "No-break space", shortcut: "Mod-Shift-Space", command: insertNoBreakSpace },
 } satisfies Record<string, Action>;
 

@@ -1,20 +1,24 @@
-import { Delta } from "@lattice-docs/client";
-import type { Mark } from "prosemirror-model";
+import { type Attributes, Delta, OBJECT_CHARACTER } from "@lattice-docs/client";
+import type { Mark, Node } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
+import { getMarkAttributes, parseInline } from "../binding/conversion.js";
 import { applyDelta } from "../binding/delta-step.js";
 import {
   type BlockType,
   clampIndent,
-  DEFAULT_LINE_FORMAT,
+  createLine,
   findHeadingType,
   getLineFormat,
   isListItem,
   type LineFormat,
-  schema,
   SOFT_BREAK,
 } from "../binding/schema.js";
+import { getContinuedFormat } from "../structure/containers.js";
 import { formatText } from "./format-text.js";
-import { clampToText, replaceWithLines, replaceWithText } from "./replace-lines.js";
+import { getTypingMarks, replaceWithLines, replaceWithText } from "./replace-lines.js";
+import { clampToText } from "./text-range.js";
+
+const INLINE_FORMAT_KEYS = ["bold", "italic", "underline", "strike", "script", "link", "highlight", "caps", "runStyle"];
 
 /** Returns the format of the first selected line. */
 export function getSelectedFormat({ doc, selection }: EditorState): LineFormat {
@@ -27,7 +31,7 @@ export function getSelectedMarks({ doc, selection, storedMarks }: EditorState): 
   return doc.nodeAt(Math.max(selection.from, 1))?.marks ?? [];
 }
 
-export function formatLines(getChange: (format: LineFormat) => Partial<LineFormat>): Command {
+export function formatLines(getChange: (format: LineFormat) => Attributes): Command {
   return (state, dispatch) => {
     const transaction = state.tr;
     const { from, to } = state.selection;
@@ -48,8 +52,22 @@ export function formatLines(getChange: (format: LineFormat) => Partial<LineForma
   };
 }
 
+/** Lines of another type take the numbering and the Word style of the nearest line of type `block`. */
 export function setBlock(block: BlockType | null): Command {
-  return formatLines(() => ({ block }));
+  return (state, dispatch) => {
+    const model = block === null ? undefined : findNearestFormat(state.doc, state.selection.$from.index(0), block);
+    const { list = null, style = null } = model?.extra ?? {};
+    // The level of a numbered heading is part of its type.
+    const level = findHeadingType(block) !== null && list !== null ? { indent: model!.indent } : {};
+    return formatLines((format) => (format.block === block ? {} : { block, list, style, ...level }))(state, dispatch);
+  };
+}
+
+/** Returns the format of the last line of type `block` before `lineIndex`, or else of the first one. */
+export function findNearestFormat(doc: Node, lineIndex: number, block: BlockType): LineFormat | undefined {
+  const formats = doc.children.map(getLineFormat);
+  const hasType = (format: LineFormat) => format.block === block;
+  return formats.slice(0, lineIndex).findLast(hasType) ?? formats.find(hasType);
 }
 
 export function toggleBlock(block: BlockType): Command {
@@ -93,7 +111,7 @@ export function toggleInlineFormat(mark: Mark): Command {
 
 export const clearInlineFormats: Command = (state, dispatch) => {
   const transaction = state.tr;
-  const removals = Object.fromEntries(Object.keys(schema.marks).map((key) => [key, null]));
+  const removals = Object.fromEntries(INLINE_FORMAT_KEYS.map((key) => [key, null]));
   formatText(transaction, state.selection.from, state.selection.to, removals);
   dispatch?.(transaction.setStoredMarks([]));
   return true;
@@ -109,13 +127,24 @@ export const splitLine: Command = (state, dispatch) => {
   const { parent, parentOffset } = state.doc.resolve(clampToText(state.doc, state.selection).to);
   const endsHeading = parentOffset === parent.content.size && findHeadingType(getLineFormat(parent).block) !== null;
   const keepsEndLine = !empty && parentOffset === 0;
-  const lines = [format, DEFAULT_LINE_FORMAT].map((attrs) => schema.nodes.line.create(attrs));
+  const firstLine = state.doc.child($from.index(0));
+  const lines = [createLine(getContinuedFormat(firstLine)), createLine()];
   const transaction = replaceWithLines(state.tr, state.selection, lines, {
     formatsLastLine: endsHeading && !keepsEndLine,
   });
   dispatch?.(transaction.scrollIntoView());
   return true;
 };
+
+/** Replaces the selection by an object, with the formats that typing would give. */
+export function insertObject(attributes: Attributes): Command {
+  return (state, dispatch) => {
+    const marks = getMarkAttributes(getTypingMarks(state, state.selection));
+    const line = createLine(undefined, parseInline(OBJECT_CHARACTER, { ...marks, ...attributes }));
+    dispatch?.(replaceWithLines(state.tr, state.selection, [line]).scrollIntoView().setMeta("uiEvent", "insert"));
+    return true;
+  };
+}
 
 /** Backspace at the start of a line: removes the list marker or one indent before any join. */
 export const removeLinePrefix: Command = (state, dispatch) => {

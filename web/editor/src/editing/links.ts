@@ -3,7 +3,7 @@ import type { Command, EditorState } from "prosemirror-state";
 import { createInlineNodes, createMark } from "../binding/conversion.js";
 import { formatText } from "./format-text.js";
 import { normalizeLink, schema } from "../binding/schema.js";
-import { clampToText, type TextRange } from "./replace-lines.js";
+import { clampToText, type TextRange } from "./text-range.js";
 
 interface Link extends TextRange {
   readonly url: string;

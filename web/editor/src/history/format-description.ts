@@ -1,7 +1,24 @@
 import type { Attributes } from "@lattice-docs/client";
 import { DEFAULT_LINE_FORMAT, type LineFormat } from "../binding/schema.js";
 
-const MARK_NAMES: Record<string, string> = { strike: "strikethrough", script: "superscript or subscript" };
+const MARK_NAMES: Record<string, string> = {
+  strike: "strikethrough",
+  script: "superscript or subscript",
+  bookmark: "reference target",
+  runStyle: "character style",
+  ref: "reference",
+  alt: "description",
+};
+/** The attributes whose values mean something to a reader. */
+const DISPLAYED_VALUE_KEYS = ["link", "alt"];
+/** For other attributes of a line: what it means to set one, and to remove it. */
+const LINE_CHANGES: Record<string, readonly [string, string]> = {
+  list: ["numbering changed", "numbering changed"],
+  merged: ["cell merged", "cell split"],
+  removed: ["cell removed", "cell restored"],
+  cellWidth: ["width changed", "width changed"],
+  style: ["style changed", "style changed"],
+};
 const BLOCK_NAMES: Record<string, string> = { ordered: "clause", bullet: "bullet", quote: "quotation" };
 
 /** By attribute, the users whom a description names. */
@@ -25,6 +42,12 @@ export function describeLineChange(
   const changes = (["block", "indent", "align"] as const)
     .filter((key) => earlierNames[key] !== laterNames[key])
     .map((key) => ({ author: users[key] ?? user, text: `${earlierNames[key]} → ${laterNames[key]}` }));
+  // A change of type implies one of numbering and style.
+  for (const [key, texts] of Object.entries(LINE_CHANGES)) {
+    const isImplied = earlier.block !== later.block && (key === "list" || key === "style");
+    if (earlier.extra[key] === later.extra[key] || isImplied) continue;
+    changes.push({ author: users[key] ?? user, text: texts[Number(later.extra[key] === undefined)]! });
+  }
   const [first] = changes;
   if (!first) return null;
   const texts = changes.map(({ author, text }) => (author === first.author ? text : text + describeUser(author)));
@@ -33,12 +56,14 @@ export function describeLineChange(
 
 function describeMark(key: string, value: Attributes[string]): string {
   if (key in DEFAULT_LINE_FORMAT) {
-    return `set to ${getPropertyNames({ ...DEFAULT_LINE_FORMAT, [key]: value })[key as keyof LineFormat]}`;
+    return `set to ${getPropertyNames({ ...DEFAULT_LINE_FORMAT, [key]: value })[key as "block" | "indent" | "align"]}`;
   }
-  const name = MARK_NAMES[key] ?? key;
+  if (key in LINE_CHANGES) return LINE_CHANGES[key]![Number(value === null)]!;
+  const name = MARK_NAMES[key.split(":")[0]!] ?? key;
   if (value === null) return `${name} removed`;
-  if (typeof value !== "string") return `${name} added`;
-  return key === "script" ? `${value}script added` : `${name} set to ${value}`;
+  if (key === "script") return `${value as string}script added`;
+  if (DISPLAYED_VALUE_KEYS.includes(key)) return `${name} set to ${value as string}`;
+  return `${name} ${value === true || key === "highlight" ? "added" : "changed"}`;
 }
 
 function describeUser(user: string | undefined): string {

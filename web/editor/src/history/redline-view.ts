@@ -1,10 +1,12 @@
-import { type Attributes, Delta, type Passage } from "@lattice-docs/client";
+import { type Attributes, Delta, getAttributeScope, type Label, MISSING_REFERENCE_TEXT, type Passage } from "@lattice-docs/client";
 import { DOMSerializer, Fragment, type Node as EditorNode } from "prosemirror-model";
 import { createElement } from "../app/dom.js";
 import { parseLines } from "../binding/conversion.js";
+import { OBJECT_SELECTOR } from "../binding/objects.js";
 import { DEFAULT_LINE_FORMAT, getLineFormat, schema } from "../binding/schema.js";
-import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import { getParticipantColor } from "../presence/participant-color.js";
+import { appendLines, presentLineLabel, presentObjectLabel } from "../structure/structure-dom.js";
+import { Structure } from "../structure/structure.js";
 import { describeLineChange, describeMarkChange } from "./format-description.js";
 
 const CHANGE_TAGS = { inserted: "ins", deleted: "del", formatted: "mark" } as const;
@@ -15,11 +17,12 @@ interface DescribedPassage extends Passage {
   readonly description?: string;
 }
 
+type ObjectLabeler = (element: Element, type: Passage["type"]) => void;
+
 /** A line of one version. */
 interface VersionLine {
-  /** Has the line's format, and no meaningful content. */
   readonly node: EditorNode;
-  readonly clauseNumber: string | null;
+  readonly label: Label | null;
   /** The passage that contains its newline. */
   readonly passage: Passage;
   /** The row that displays its number: that of its first unchanged word, or else its first. */
@@ -32,31 +35,64 @@ interface VersionLine {
  */
 export function renderPassages(passages: readonly Passage[]): HTMLElement {
   const root = createElement("div", { className: "lattice-document redline" });
-  const earlierLines = locateLines(passages, "inserted", (passage) => passage.previousContent ?? passage.content);
-  const laterLines = locateLines(passages, "deleted", (passage) => passage.content);
+  const earlierVersion = readVersion(passages, "inserted", (passage) => passage.previousContent ?? passage.content);
+  const laterVersion = readVersion(passages, "deleted", (passage) => passage.content);
+  const labelObject = createObjectLabeler(earlierVersion.structure, laterVersion.structure);
+  const rowNodes: EditorNode[] = [];
+  const rows: HTMLElement[] = [];
   let rowIndex = 0;
   let rowContent: Node[] = [];
   let rowText: EditorNode[] = [];
   let sharesWord = false;
   for (const passage of describePassages(passages)) {
     visitSegments(passage.content, (segment, endsLine) => {
-      rowContent.push(...renderSegment(passage, segment, endsLine));
+      rowContent.push(...renderSegment(passage, segment, endsLine, labelObject));
       rowText.push(...segment.children);
       sharesWord ||= hasSharedWord(passage, segment);
       if (!endsLine) return;
-      const lines = [earlierLines.get(rowIndex), laterLines.get(rowIndex)];
+      const lines = [earlierVersion, laterVersion].map(({ linesByRow }) => linesByRow.get(rowIndex));
       const mainLines = lines.map((line) => (line?.mainRowIndex === rowIndex ? line : undefined));
       const [earlier, later] = mainLines;
       const node = ((later ?? earlier)?.node ?? segment).copy(Fragment.from(rowText));
       rowContent.push(...renderLineChange(sharesWord ? lines : mainLines));
-      root.append(renderRow(node, rowContent, earlier, later));
+      rowNodes.push(node);
+      rows.push(renderRow(node, rowContent, earlier, later));
       sharesWord = false;
       rowIndex++;
       rowContent = [];
       rowText = [];
     });
   }
+  // The rows have the text of both versions, so a removed cell is displayed with its deleted text.
+  appendLines(root, rowNodes, rows, new Structure(rowNodes));
+  for (const { dataset } of rows.filter((row) => row.dataset.noteLabel)) {
+    const labels = [laterVersion, earlierVersion].map(({ structure }) => structure.layout.getNoteLabel(dataset.note!));
+    dataset.noteLabel = labels[0] ?? labels[1] ?? "";
+  }
   return root;
+}
+
+/** Returns a function that takes the objects of both versions in order, and shows each one's label and how it has changed. */
+function createObjectLabeler(earlier: Structure, later: Structure): ObjectLabeler {
+  let [earlierIndex, laterIndex] = [0, 0];
+  return (element, type) => {
+    const earlierLabel = type === "inserted" ? undefined : earlier.objectLabels[earlierIndex++];
+    const laterLabel = type === "deleted" ? undefined : later.objectLabels[laterIndex++];
+    const label = laterLabel === undefined ? earlierLabel : laterLabel;
+    if (label === undefined) return;
+    presentObjectLabel(element, label);
+    if (earlierLabel === undefined || earlierLabel === label) return;
+    const [oldText, newText] = [earlierLabel ?? MISSING_REFERENCE_TEXT, element.textContent];
+    element.classList.add("changed-label");
+    element.replaceChildren(...renderChangedNumber(oldText, newText));
+  };
+}
+
+function renderChangedNumber(earlierNumber: string | null, laterNumber: string | null): HTMLElement[] {
+  return [
+    ...(earlierNumber === null ? [] : [createElement("del", { title: "Earlier number" }, earlierNumber)]),
+    ...(laterNumber === null ? [] : [createElement("ins", { title: "New number" }, laterNumber)]),
+  ];
 }
 
 /** Visits each part of a line in `content`. A part that ends its line has that line's format. */
@@ -68,26 +104,29 @@ function visitSegments(content: Delta, visit: (segment: EditorNode, endsLine: bo
 }
 
 function hasSharedWord({ type }: Passage, segment: EditorNode): boolean {
-  return (type === "unchanged" || type === "formatted") && /[\p{L}\p{N}]/u.test(segment.textContent);
+  return (type === "unchanged" || type === "formatted") && /[\p{L}\p{N}\ufffc]/u.test(segment.textContent);
 }
 
-/** Returns the lines of the version without the passages of `absentType`, by each row that has a part of them. */
-function locateLines(
+/** Returns the version without the passages of `absentType`, and its lines by each row that has a part of them. */
+function readVersion(
   passages: readonly Passage[],
   absentType: Passage["type"],
   getContent: (passage: Passage) => Delta,
-): Map<number, VersionLine> {
+): { structure: Structure; linesByRow: Map<number, VersionLine> } {
   const lines: { node: EditorNode; passage: Passage; mainRowIndex: number; rowIndexes: number[] }[] = [];
   let rowIndex = 0;
   let rowIndexes: number[] = [];
   let sharedRowIndex: number | null = null;
+  let content = Fragment.empty;
   for (const passage of passages) {
     visitSegments(getContent(passage), (node, endsLine) => {
       if (passage.type !== absentType) {
         rowIndexes.push(rowIndex);
+        content = content.append(node.content);
         if (hasSharedWord(passage, node)) sharedRowIndex ??= rowIndex;
         if (endsLine) {
-          lines.push({ node, passage, mainRowIndex: sharedRowIndex ?? rowIndexes[0] ?? rowIndex, rowIndexes });
+          lines.push({ node: node.copy(content), passage, mainRowIndex: sharedRowIndex ?? rowIndexes[0] ?? rowIndex, rowIndexes });
+          content = Fragment.empty;
           rowIndexes = [];
           sharedRowIndex = null;
         }
@@ -95,17 +134,13 @@ function locateLines(
       if (endsLine) rowIndex++;
     });
   }
-  const numbers = computeClauseNumbers(
-    schema.nodes.doc.create(
-      null,
-      lines.map(({ node }) => node),
-    ),
-  );
-  return new Map(
+  const structure = new Structure(lines.map(({ node }) => node));
+  const linesByRow = new Map(
     lines.flatMap(({ rowIndexes: indexes, ...line }, lineIndex) =>
-      indexes.map((index) => [index, { ...line, clauseNumber: numbers[lineIndex] ?? null }] as const),
+      indexes.map((index) => [index, { ...line, label: structure.layout.labels[lineIndex] ?? null }] as const),
     ),
   );
+  return { structure, linesByRow };
 }
 
 function* describePassages(passages: readonly Passage[]): Generator<DescribedPassage> {
@@ -137,7 +172,7 @@ function findChangedFormats(
 ): Attributes {
   const [first] = replacedFormats;
   const changedKeys = Object.keys(first ? { ...first, ...formats } : {}).filter((key) =>
-    replacedFormats.every((replaced) => replaced[key] !== formats[key]),
+    getAttributeScope(key) === "inline" && replacedFormats.every((replaced) => replaced[key] !== formats[key]),
   );
   return Object.fromEntries([...changedKeys, ...keys].map((key) => [key, formats[key] ?? null]));
 }
@@ -171,8 +206,9 @@ function splitByFormatChange(passage: Passage): DescribedPassage[] {
   }));
 }
 
-function renderSegment({ type, user, description }: DescribedPassage, segment: EditorNode, endsLine: boolean): Node[] {
+function renderSegment({ type, user, description }: DescribedPassage, segment: EditorNode, endsLine: boolean, labelObject: ObjectLabeler): Node[] {
   const content = serializer.serializeFragment(segment.content);
+  for (const element of content.querySelectorAll(OBJECT_SELECTOR)) labelObject(element, type);
   // The row marks a change of its line's format.
   if (type === "unchanged" || (type === "formatted" && segment.childCount === 0)) return [...content.childNodes];
   // A changed line break would otherwise be invisible.
@@ -192,19 +228,18 @@ function renderLineChange([earlier, later]: readonly (VersionLine | undefined)[]
 }
 
 function renderRow(line: EditorNode, content: Node[], earlier?: VersionLine, later?: VersionLine): HTMLElement {
-  const row = serializer.serializeNode(line) as HTMLElement;
+  const row = serializer.serializeNode(line.mark([])) as HTMLElement;
   row.replaceChildren(...content);
   if (!row.hasChildNodes() || line.lastChild?.type === schema.nodes.softBreak) row.append(createElement("br"));
-  const [earlierNumber, laterNumber] = [earlier?.clauseNumber ?? null, later?.clauseNumber ?? null];
+  const [earlierNumber, laterNumber] = [earlier, later].map((version) => (version?.label && !version.label.isBullet ? version.label.text : null));
   if (earlierNumber !== laterNumber) {
     const marker = createElement("span", { className: "changed-number" });
     marker.toggleAttribute("data-clause-number");
-    if (earlierNumber !== null) marker.append(createElement("del", { title: "Earlier number" }, earlierNumber));
-    if (laterNumber !== null) marker.append(createElement("ins", { title: "New number" }, laterNumber));
+    marker.append(...renderChangedNumber(earlierNumber!, laterNumber!));
     row.prepend(marker);
-  } else if (laterNumber !== null) {
-    row.dataset.number = laterNumber;
   }
+  const label = (later ?? earlier)?.label ?? null;
+  if (earlierNumber === laterNumber || label?.isBullet) presentLineLabel(row, label);
   return row;
 }
 

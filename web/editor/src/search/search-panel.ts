@@ -7,7 +7,7 @@ import { createButton, createElement, createIcon } from "../app/dom.js";
 import { FIND_SHORTCUT, REPLACE_SHORTCUT } from "../app/shortcuts-dialog.js";
 import type { EditorBinding } from "../binding/editor-binding.js";
 import { createDomRange, findVisibleText, revealSelection, watchViewport } from "../binding/viewport.js";
-import type { TextRange } from "../editing/replace-lines.js";
+import type { TextRange } from "../editing/text-range.js";
 import { replaceMatches, TextSearch } from "./text-search.js";
 
 const MAX_INITIAL_QUERY_LENGTH = 200;

@@ -4,7 +4,7 @@ import { SearchQuery } from "prosemirror-search";
 import { EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { convertIndexToPosition, convertPositionToIndex, getInlineAttributes } from "../binding/conversion.js";
 import { applyDelta } from "../binding/delta-step.js";
-import type { TextRange } from "../editing/replace-lines.js";
+import type { TextRange } from "../editing/text-range.js";
 
 export interface SearchOptions {
   readonly matchesCase: boolean;

@@ -80,7 +80,7 @@ final class EditorFiles {
                 .withHeader(
                         "Content-Security-Policy",
                         "default-src 'none'; script-src " + scriptSources + "; style-src " + styleSources
-                                + "; img-src 'self'; font-src 'self'; connect-src " + connectSources
+                                + "; img-src 'self' data:; font-src 'self'; connect-src " + connectSources
                                 + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
                 .withHeader("Referrer-Policy", "no-referrer");
     }

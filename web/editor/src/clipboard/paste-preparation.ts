@@ -1,0 +1,74 @@
+// Fits pasted lines to the document: their IDs, references, numbering and notes.
+import { type Attributes, Delta, getBookmarkIds, renewIds } from "@lattice-docs/client";
+import type { Node } from "prosemirror-model";
+import { TextSelection, type Transaction } from "prosemirror-state";
+import { convertLinesToDelta, parseWholeLines } from "../binding/conversion.js";
+import { filterAttributes } from "../binding/objects.js";
+import { createLine, getLineFormat } from "../binding/schema.js";
+import { findNearestFormat } from "../editing/commands.js";
+import { insertLinesAt } from "../editing/table-commands.js";
+import { findCaretLine } from "../structure/caret.js";
+import { createLayout } from "../structure/structure.js";
+
+/** The SDK keeps an empty line of this note after the bodies, so that a new body does not take the final newline. */
+const END_NOTE_LINE = new Delta().insert("\n", { note: "end" });
+
+/**
+ * Gives the tables and notes of a paste IDs that the document does not have. A reference whose target is in neither becomes
+ * the text that it displayed.
+ *
+ * @param getDoc returns the document without the text that the paste replaces or moves
+ * @param referenceLabels by `formatReferenceKey`
+ */
+export function renewPastedIds(
+  lines: readonly Node[],
+  noteBodies: Delta,
+  getDoc: () => Node,
+  referenceLabels?: ReadonlyMap<string, string>,
+): { lines: readonly Node[]; noteBodies: Delta } {
+  const contents = convertLinesToDelta(lines);
+  const { ops } = contents.concat(noteBodies);
+  const hasId = (key: string) => /^(cell|note|ref|bookmark:.*)$/.test(key);
+  if (!ops.some(({ attributes = {} }) => Object.keys(attributes).some(hasId))) return { lines, noteBodies };
+  const layout = createLayout(getDoc().children);
+  const pastedBookmarks = new Set<unknown>(ops.flatMap(({ attributes }) => getBookmarkIds(attributes)));
+  const renewed = renewIds(ops, layout).map(({ insert, attributes = {} }) => {
+    const label = referenceLabels?.get(formatReferenceKey(attributes));
+    if (!label || pastedBookmarks.has(attributes.ref) || layout.findBookmark(attributes.ref as string) !== null)
+      return { insert, attributes };
+    const formats = filterAttributes(attributes, (key) => !key.startsWith("ref"));
+    return { insert: label.repeat((insert as string).length), attributes: formats };
+  });
+  const allLines = parseWholeLines(renewed);
+  return { lines: allLines.slice(0, lines.length), noteBodies: convertLinesToDelta(allLines.slice(lines.length)) };
+}
+
+export function formatReferenceKey({ ref, refForm, refNumeric }: Attributes): string {
+  return JSON.stringify([ref, refForm, refNumeric]);
+}
+
+/** Makes the clauses among `lines` that have no numbering of their own continue that of the clauses at `lineIndex`. */
+export function adoptNumbering(lines: readonly Node[], doc: Node, lineIndex: number): readonly Node[] {
+  const list = findNearestFormat(doc, lineIndex + 1, "ordered")?.extra.list;
+  if (list === undefined) return lines;
+  return lines.map((line) => {
+    const format = getLineFormat(line);
+    return format.block === "ordered" ? createLine({ ...format, extra: { list, ...format.extra } }, line.content) : line;
+  });
+}
+
+/** Inserts the bodies of the notes that were pasted at the selection, in the order of their marks. */
+export function insertNoteBodies(transaction: Transaction, bodies: Delta): void {
+  if (bodies.ops.length === 0) return;
+  const { doc, selection, steps } = transaction;
+  const layout = createLayout(doc.children);
+  let bodyIndex = doc.childCount;
+  for (let lineIndex = bodyIndex - 1; layout.lines[lineIndex]?.attributes.note !== undefined; lineIndex--) {
+    const markLine = layout.findNoteMark(layout.lines[lineIndex]!.attributes.note as string);
+    if (markLine === null ? bodyIndex === doc.childCount : markLine > findCaretLine(transaction)) bodyIndex = lineIndex;
+  }
+  const stepCount = steps.length;
+  insertLinesAt(transaction, layout, bodyIndex, bodyIndex < doc.childCount ? bodies : bodies.concat(END_NOTE_LINE));
+  const mapPosition = (position: number) => transaction.mapping.slice(stepCount).map(position, -1);
+  transaction.setSelection(TextSelection.create(transaction.doc, mapPosition(selection.anchor), mapPosition(selection.head)));
+}

@@ -1,0 +1,117 @@
+import { fillCell } from "@lattice-docs/client";
+import { DOMSerializer, type Node } from "prosemirror-model";
+import { type EditorState, Plugin, PluginKey, type PluginView } from "prosemirror-state";
+import { Decoration, DecorationSet, type EditorView, type MarkViewConstructor } from "prosemirror-view";
+import { applyDelta } from "../binding/delta-step.js";
+import { findLinePosition } from "../binding/line-search.js";
+import { countDrawnNode, getDrawnNodeCount } from "../binding/line-view-plugin.js";
+import { OBJECT_SELECTOR } from "../binding/objects.js";
+import { createContainerMarks } from "../binding/schema.js";
+import { findCaretLine, selectLine } from "./caret.js";
+import { createFillerElement, listFillers, listLineElements, presentBlocks, presentObjectLabel } from "./structure-dom.js";
+import { type CellLocation, createLayout, getStructure, Structure } from "./structure.js";
+
+interface StructureState {
+  readonly structure: Structure;
+  readonly fillers: DecorationSet;
+}
+
+const structureKey = new PluginKey<StructureState>("structure");
+
+/** Returns the structure that `state` displays. It includes the caret's line, so that typing is never invisible. */
+export function getDisplayedStructure(state: EditorState): Structure {
+  return structureKey.getState(state)?.structure ?? getStructure(state.doc);
+}
+
+function computeState(state: EditorState, previousDoc?: Node): StructureState {
+  const { doc } = state;
+  let structure = getStructure(doc, previousDoc);
+  if (!structure.isDisplayed(findCaretLine(state))) structure = new Structure(doc.children, findCaretLine(state));
+  const fillers = listFillers(structure.layout).map((filler) => createFillerDecoration(doc, filler));
+  return { structure, fillers: DecorationSet.create(doc, fillers) };
+}
+
+function createFillerDecoration(doc: Node, filler: CellLocation): Decoration {
+  const { path, endLine, rowSpan, columnSpan } = filler.cell;
+  const createElement = (view: EditorView) => {
+    const element = createFillerElement(filler);
+    element.addEventListener("mousedown", (event) => {
+      event.preventDefault();
+      if (view.editable) enterFiller(view, path);
+    });
+    return element;
+  };
+  return Decoration.widget(findLinePosition(doc, endLine), createElement, {
+    key: [path, rowSpan, columnSpan].join(),
+    marks: createContainerMarks(path).slice(0, -1),
+    // The fillers between two lines may be in two rows.
+    side: filler.rowIndex * filler.table.columnIds.length + filler.columnIndex,
+    stopEvent: () => true,
+  });
+}
+
+/** Gives the filler at `path` a line, and puts the caret there. */
+function enterFiller(view: EditorView, path: string): void {
+  const layout = createLayout(view.state.doc.children);
+  const filler = listFillers(layout).find(({ cell }) => cell.path === path);
+  if (filler === undefined) return;
+  const transaction = applyDelta(view.state.tr, fillCell(layout, filler.table, filler.rowIndex, filler.columnIndex));
+  view.dispatch(selectLine(transaction, filler.cell.endLine));
+  view.focus();
+}
+
+/** Renders a table, row or cell as the schema does, but does not take its spans and widths for user input. */
+const createContainerView: MarkViewConstructor = (mark, view) => {
+  countDrawnNode(view);
+  const { dom, contentDOM } = DOMSerializer.renderSpec(document, mark.type.spec.toDOM!(mark, false));
+  return {
+    dom,
+    contentDOM,
+    ignoreMutation: ({ type, target }) => type === "attributes" || (type !== "selection" && !contentDOM!.contains(target)),
+  };
+};
+
+/** Returns a plugin view that calls `present` whenever the structure has changed, or ProseMirror has drawn an element. */
+export function watchStructure(view: EditorView, present: (structure: Structure) => void): PluginView {
+  let presented: Structure | undefined;
+  let drawnNodeCount = -1;
+  const update = () => {
+    const structure = getDisplayedStructure(view.state);
+    if (structure === presented && drawnNodeCount === getDrawnNodeCount(view)) return;
+    [presented, drawnNodeCount] = [structure, getDrawnNodeCount(view)];
+    present(structure);
+  };
+  update();
+  return { update };
+}
+
+function presentStructure(view: EditorView, structure: Structure): void {
+  const { layout, objectLabels } = structure;
+  const hasContainers = layout.lines.some(({ attributes }) => (attributes.cell ?? attributes.note) !== undefined);
+  if (hasContainers) presentBlocks(view.dom, listLineElements(view.dom), structure);
+  if (objectLabels.length === 0) return;
+  view.dom.querySelectorAll(OBJECT_SELECTOR).forEach((element, index) => {
+    if (objectLabels[index] !== undefined) presentObjectLabel(element, objectLabels[index]);
+  });
+}
+
+/** Displays tables, notes and cross-references. Typing within a line costs it one comparison of each line's identity. */
+export function createStructurePlugin(): Plugin {
+  return new Plugin<StructureState>({
+    key: structureKey,
+    state: {
+      init: (_config, state) => computeState(state),
+      apply(transaction, previous, _oldState, state) {
+        const structure = getStructure(state.doc, transaction.before);
+        if (structure !== previous.structure || !structure.isDisplayed(findCaretLine(state)))
+          return computeState(state, transaction.before);
+        return { structure, fillers: previous.fillers.map(transaction.mapping, state.doc) };
+      },
+    },
+    props: {
+      markViews: { container: createContainerView },
+      decorations: (state) => structureKey.getState(state)?.fillers,
+    },
+    view: (view) => watchStructure(view, (structure) => presentStructure(view, structure)),
+  });
+}
