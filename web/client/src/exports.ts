@@ -21,7 +21,14 @@ export { createId, renewIds } from "./layout/ids.js";
 export type { Label } from "./layout/labels.js";
 export { Layout, MISSING_REFERENCE_TEXT } from "./layout/layout.js";
 export { BOOKMARK_PREFIX, getBookmarkIds, getNoteId, type Line, splitLines } from "./layout/lines.js";
-export { createList, type ListDefinition, type ListLevel, parseList, restartList } from "./layout/list-definition.js";
+export {
+  createList,
+  formatList,
+  type ListDefinition,
+  type ListLevel,
+  parseList,
+  restartList,
+} from "./layout/list-definition.js";
 export { formatCount } from "./layout/number-formats.js";
 export { insertFootnote, insertReference } from "./layout/object-edits.js";
 export * from "./layout/table-edits.js";

@@ -29,7 +29,7 @@ export function parseList(value: string): ListDefinition {
   return { counterId: id!.split(".")[0]!, levels };
 }
 
-function formatList(id: string, levels: readonly ListLevel[]): string {
+export function formatList(id: string, levels: readonly ListLevel[]): string {
   const value = [id, ...levels.map(({ format, start, flags, pattern }) => [format, start, flags, pattern].join(","))];
   if (levels.some(({ pattern }) => pattern.includes("|")) || !isValidAttribute("list", value.join("|"))) {
     throw new LatticeError("schema_violation", `The list definition ${value.join("|")} is not in the schema`);
@@ -41,10 +41,12 @@ function formatList(id: string, levels: readonly ListLevel[]): string {
  * Returns the `list` value of a new list with up to nine levels. `format` is one of Word's, such as `decimal`, `lowerLetter`
  * or `upperRoman`. In `pattern`, `%1` to `%9` stand for the counts of the levels.
  */
-export function createList(levels: readonly { format: string; pattern: string; start?: number }[]): string {
+export function createList(
+  levels: readonly { format: string; pattern: string; start?: number; flags?: string }[],
+): string {
   return formatList(
     createId(),
-    levels.map(({ format, pattern, start = 1 }) => ({ format, pattern, start, flags: "" })),
+    levels.map(({ format, pattern, start = 1, flags = "" }) => ({ format, pattern, start, flags })),
   );
 }
 

@@ -113,7 +113,13 @@ async function fillDocument(context: EditorContext, file: File, signal: AbortSig
   const { tr } = binding.view.state;
   // The final newline stays, and takes the attributes of the file's, which include its template.
   const lastFormat = Delta.AttributeMap.diff(getLineAttributes(tr.doc.lastChild!), content.ops.at(-1)!.attributes);
-  applyDelta(tr, content.slice(0, content.length() - 1).delete(tr.doc.childCount - 1).retain(1, lastFormat));
+  applyDelta(
+    tr,
+    content
+      .slice(0, content.length() - 1)
+      .delete(tr.doc.childCount - 1)
+      .retain(1, lastFormat),
+  );
   binding.view.dispatch(tr.setSelection(Selection.atStart(tr.doc)));
   if (tr.doc.textContent !== "" && isEmpty(context)) throw new Error("The content could not be inserted.");
   return { omissions, proceed: () => binding.view.focus() };

@@ -66,5 +66,7 @@ function convertPointToIndex(root: Element, node: Node, offset: number): number 
   const { endContainer } = range;
   const line = (endContainer instanceof Element ? endContainer : endContainer.parentElement!).closest(LINE_SELECTOR);
   const newlineCount = prefix.querySelectorAll(LINE_SELECTOR).length - Number(root.contains(line));
-  return prefix.textContent.length + prefix.querySelectorAll(`[data-soft-break], ${OBJECT_SELECTOR}`).length + newlineCount;
+  return (
+    prefix.textContent.length + prefix.querySelectorAll(`[data-soft-break], ${OBJECT_SELECTOR}`).length + newlineCount
+  );
 }

@@ -57,7 +57,9 @@ export function showReferenceDialog(binding: EditorBinding): void {
   );
   const updateList = () => {
     listedTargets = filterTargets(targets, query.value);
-    list.replaceChildren(...listedTargets.map(({ number, text }) => new Option(`${number}\u2002${TITLE.exec(text)![0]}`)));
+    list.replaceChildren(
+      ...listedTargets.map(({ number, text }) => new Option(`${number}\u2002${TITLE.exec(text)![0]}`)),
+    );
     list.selectedIndex = 0;
   };
   updateList();
@@ -65,7 +67,10 @@ export function showReferenceDialog(binding: EditorBinding): void {
   query.addEventListener("keydown", (event) => {
     if (event.key !== "ArrowDown" && event.key !== "ArrowUp") return;
     event.preventDefault();
-    list.selectedIndex = Math.max(0, Math.min(list.selectedIndex + (event.key === "ArrowUp" ? -1 : 1), list.length - 1));
+    list.selectedIndex = Math.max(
+      0,
+      Math.min(list.selectedIndex + (event.key === "ArrowUp" ? -1 : 1), list.length - 1),
+    );
   });
   const stopMapping = binding.onUpdate((transactions) => {
     for (const transaction of transactions.filter(({ docChanged }) => docChanged))

@@ -30,11 +30,17 @@ export function listInsertItems(binding: EditorBinding): MenuItem[][] {
 }
 
 export function listNumberingItems(view: EditorView): MenuItem[][] {
-  const schemes = numbering.NUMBERING_SCHEMES.map((scheme) => [scheme.example, numbering.setNumberingScheme(scheme)] as const);
+  const schemes = numbering.NUMBERING_SCHEMES.map(
+    (scheme) => [scheme.example, numbering.setNumberingScheme(scheme)] as const,
+  );
   return [
     createCommandItems(view, Object.fromEntries(schemes)),
     [
-      { label: "Restart numbering…", run: () => showRestartDialog(view), isEnabled: () => numbering.isInNumberedLine(view.state) },
+      {
+        label: "Restart numbering…",
+        run: () => showRestartDialog(view),
+        isEnabled: () => numbering.isInNumberedLine(view.state),
+      },
       ...createCommandItems(view, { "Continue numbering": numbering.continueNumbering }),
     ],
   ];

@@ -65,7 +65,12 @@ function createButtonControl(view: EditorView, icon: icons.IconNode, options: Bu
   return { element, update };
 }
 
-function createMenuControl(view: EditorView, icon: icons.IconNode, label: string, listItems: () => MenuItem[][]): Control {
+function createMenuControl(
+  view: EditorView,
+  icon: icons.IconNode,
+  label: string,
+  listItems: () => MenuItem[][],
+): Control {
   const control = createButtonControl(view, icon, { label, run: () => showMenu(view, control.element, listItems()) });
   control.element.ariaHasPopup = "menu";
   return control;

@@ -26,7 +26,9 @@ export function getLineAttributes(line: Node): Attributes {
 }
 
 export function getMarkAttributes(marks: readonly Mark[]): Attributes {
-  return Object.fromEntries(marks.map(({ type, attrs }) => [attrs.key ?? type.name, attrs.value ?? true])) as Attributes;
+  return Object.fromEntries(
+    marks.map(({ type, attrs }) => [attrs.key ?? type.name, attrs.value ?? true]),
+  ) as Attributes;
 }
 
 /** Returns the attributes that make `node` an object, if it is one. */

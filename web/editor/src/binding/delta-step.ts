@@ -57,6 +57,16 @@ export function applyDelta<T extends Transform>(transform: T, delta: Delta): T {
   return step.edit.ops.length > 0 ? transform.step(step) : transform;
 }
 
+/** Changes the attributes of lines by their index. A null value removes one. */
+export function setLineAttributes<T extends Transform>(
+  transform: T,
+  changesByLine: ReadonlyMap<number, Attributes>,
+): T {
+  const edit = new Delta();
+  transform.doc.children.forEach((line, index) => edit.retain(line.content.size).retain(1, changesByLine.get(index)));
+  return applyDelta(transform, edit.chop());
+}
+
 /** Builds the lines after an edit. An unchanged line keeps its node, and one with an unchanged format its `attrs`. */
 class LineRewriter {
   readonly edit = new Delta();

@@ -116,7 +116,18 @@ export const schema = new Schema({
         const { block, indent, align, extra } = getLineFormat(line);
         const tag = findHeadingType(block) ?? (block === "quote" ? "blockquote" : "p");
         const dir = getTextDirection(line.textContent);
-        return [tag, { dir, "data-block": block, "data-indent": indent, "data-align": align, "data-list": extra.list && "", "data-note": extra.note }, 0];
+        return [
+          tag,
+          {
+            dir,
+            "data-block": block,
+            "data-indent": indent,
+            "data-align": align,
+            "data-list": extra.list && "",
+            "data-note": extra.note,
+          },
+          0,
+        ];
       },
     },
     text: {},

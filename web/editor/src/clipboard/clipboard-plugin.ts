@@ -9,7 +9,14 @@ import { deleteRange } from "../editing/delete-range.js";
 import { readImageFile } from "../editing/images.js";
 import { createTypedLines, replaceWithText } from "../editing/replace-lines.js";
 import { clampToText, type TextRange } from "../editing/text-range.js";
-import { deleteWholeLines, dropLines, dropWholeLines, findWholeLines, hasTableAtEdge, pasteLines } from "../editing/whole-lines.js";
+import {
+  deleteWholeLines,
+  dropLines,
+  dropWholeLines,
+  findWholeLines,
+  hasTableAtEdge,
+  pasteLines,
+} from "../editing/whole-lines.js";
 import { haveSameContainer, moveToContainer } from "../structure/containers.js";
 import { copyLines } from "./copied-lines.js";
 import { closeWholeLines, copyOrCut, SelectionSerializer, serializeText } from "./copy.js";
@@ -23,7 +30,7 @@ import {
   PDF_FORMATS,
   UNKNOWN_FORMATS,
 } from "./paste-conversions.js";
-import { adoptNumbering, insertNoteBodies, renewPastedIds } from "./paste-preparation.js";
+import { insertNoteBodies, numberClauses, renewPastedIds } from "./paste-preparation.js";
 import { findLabels, joinWrappedLines } from "./plain-lines.js";
 import { isUnescapedText, normalizePlainText, restoreEdgeSpaces } from "./plain-text.js";
 import { describeRenumbering } from "./renumbering.js";
@@ -128,7 +135,10 @@ class PasteHandler {
 
   recordCut({ selection: { $from, $to } }: EditorState, { selection }: EditorState): void {
     const joinsLines = $from.depth > 0 && $to.depth > 0 && !$from.sameParent($to);
-    this.#cutJoin = joinsLines && haveSameContainer($from.parent, $to.parent) ? { $caret: selection.$from, suffixFormat: $to.parent.attrs } : null;
+    this.#cutJoin =
+      joinsLines && haveSameContainer($from.parent, $to.parent)
+        ? { $caret: selection.$from, suffixFormat: $to.parent.attrs }
+        : null;
   }
 
   handlePaste(view: EditorView, event: ClipboardEvent, slice: Slice): void {
@@ -245,7 +255,8 @@ function fitToDocument(state: EditorState, content: PastedContent, { position, r
     const wholeLines = findWholeLines(doc, removedRange);
     return (wholeLines ? deleteWholeLines(state.tr, wholeLines) : deleteRange(state.tr, removedRange)).doc;
   };
-  const lines = content.isForeign ? adoptNumbering(content.lines, doc, doc.resolve(position).index(0)) : content.lines;
+  const { isForeign, clauseNumbers = new Map<number, string>() } = content;
+  const lines = isForeign ? numberClauses(content.lines, clauseNumbers, doc.resolve(position)) : content.lines;
   return renewPastedIds(lines, content.noteBodies ?? new Delta(), getRemainingDoc, content.referenceLabels);
 }
 

@@ -35,11 +35,18 @@ export function copyLines(doc: Node, range: TextRange): CopiedLines {
     selected.flatMap(({ node }) => node.children.flatMap((child) => getNoteId(getObjectAttributes(child)) ?? [])),
   );
   const isCopiedNote = ({ node }: CopiedLine) => noteIds.has(getLineFormat(node).extra.note);
-  const notes = noteIds.size === 0 ? [] : doc.children.map((node, lineIndex) => ({ node, lineIndex })).filter(isCopiedNote);
+  const notes =
+    noteIds.size === 0 ? [] : doc.children.map((node, lineIndex) => ({ node, lineIndex })).filter(isCopiedNote);
   const depth = countCommonSegments(selected.map(({ node }) => getCellPath(node)));
-  const lines = [...completeRow(doc, firstIndex, lastIndex, depth).reverse(), ...selected, ...completeRow(doc, lastIndex, firstIndex, depth)];
+  const lines = [
+    ...completeRow(doc, firstIndex, lastIndex, depth).reverse(),
+    ...selected,
+    ...completeRow(doc, lastIndex, firstIndex, depth),
+  ];
   const isEmptyNote = ({ node }: CopiedLine) => getLineFormat(node).extra.note !== undefined && node.childCount === 0;
-  const keptLines = crossesContainers(doc, range) ? lines.filter((line) => !isCopiedNote(line) && !isEmptyNote(line)) : lines;
+  const keptLines = crossesContainers(doc, range)
+    ? lines.filter((line) => !isCopiedNote(line) && !isEmptyNote(line))
+    : lines;
   return {
     lines: (keptLines.length > 0 ? keptLines : lines).map((line) => ({ ...line, node: liftLine(line.node, depth) })),
     notes,
@@ -70,10 +77,16 @@ function completeRow(doc: Node, edgeIndex: number, otherIndex: number, depth: nu
   if (row === null || row === getPrefix(otherIndex, SEGMENTS_PER_CELL - 1)) return [];
   const direction = Math.sign(edgeIndex - otherIndex);
   const lines: CopiedLine[] = [];
-  for (let lineIndex = edgeIndex + direction; getPrefix(lineIndex, SEGMENTS_PER_CELL - 1) === row; lineIndex += direction) {
+  for (
+    let lineIndex = edgeIndex + direction;
+    getPrefix(lineIndex, SEGMENTS_PER_CELL - 1) === row;
+    lineIndex += direction
+  ) {
     const isOtherCell = getPrefix(lineIndex, SEGMENTS_PER_CELL) !== getPrefix(edgeIndex, SEGMENTS_PER_CELL);
     if (!isOtherCell || !endsContainer(doc, lineIndex)) continue;
-    const extra = filterAttributes(getLineFormat(doc.child(lineIndex)).extra, (key) => /^(cell|merged|removed)/.test(key));
+    const extra = filterAttributes(getLineFormat(doc.child(lineIndex)).extra, (key) =>
+      /^(cell|merged|removed)/.test(key),
+    );
     lines.push({ node: createLine({ block: null, indent: null, align: null, extra }), lineIndex });
   }
   return lines;
@@ -84,5 +97,8 @@ function liftLine(line: Node, depth: number): Node {
   const format = getLineFormat(line);
   const cell = getCellPath(line)?.split("/").slice(depth).join("/");
   if (!cell) return createLine(omitContainer(format), line.content);
-  return createLine({ ...format, extra: { ...filterAttributes(format.extra, (key) => key !== "note"), cell } }, line.content);
+  return createLine(
+    { ...format, extra: { ...filterAttributes(format.extra, (key) => key !== "note"), cell } },
+    line.content,
+  );
 }

@@ -5,7 +5,10 @@ import { NOTES } from "./paste-conversions.js";
 const BACK_LINK = /#(_(ftn|edn)ref|ftnt_ref|sd(foot|end)note\d+anc|(user-content-)?fnref)/;
 
 export function isBackLink(element: Element): boolean {
-  return element.matches("[role=doc-backlink]") || (element.localName === "a" && BACK_LINK.test(element.getAttribute("href") ?? ""));
+  return (
+    element.matches("[role=doc-backlink]") ||
+    (element.localName === "a" && BACK_LINK.test(element.getAttribute("href") ?? ""))
+  );
 }
 
 export function isEndnote(note: Element): boolean {

@@ -1,4 +1,11 @@
-import { type Attributes, createId, type Delta, isValidAttribute, normalizeText, OBJECT_CHARACTER } from "@lattice-docs/client";
+import {
+  type Attributes,
+  createId,
+  type Delta,
+  isValidAttribute,
+  normalizeText,
+  OBJECT_CHARACTER,
+} from "@lattice-docs/client";
 import { filterAttributes, OBJECT_SELECTOR, readObject } from "../binding/objects.js";
 import { clampIndent, DEFAULT_LINE_FORMAT, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { replaceFormFields } from "./form-fields.js";
@@ -158,7 +165,16 @@ class HtmlConverter {
       : sliceDepths.startsWith("0 0");
     const conversions = this.#conversions;
     if (this.#notes.lineCount === 0) conversions.delete(NOTES);
-    return { contents: main.delta, noteBodies: this.#noteBodies.delta, referenceLabels: this.#referenceLabels, notes: notes.delta, conversions, isForeign, hasWholeLines, clauseNumbers };
+    return {
+      contents: main.delta,
+      noteBodies: this.#noteBodies.delta,
+      referenceLabels: this.#referenceLabels,
+      notes: notes.delta,
+      conversions,
+      isForeign,
+      hasWholeLines,
+      clauseNumbers,
+    };
   }
 
   #isMarker(element: Element): boolean {
@@ -325,11 +341,7 @@ class HtmlConverter {
       builder.appendText(OBJECT_CHARACTER, { break: "page" });
     const hasLiteralLabel = label?.block === null && label.text !== "";
     if (hasLiteralLabel) builder.startLabel(`${label.text}\t`);
-    this.#visitChildren(
-      element,
-      context,
-      /flex|grid|table-row/.test(style.get("display") ?? "") ? "space" : undefined,
-    );
+    this.#visitChildren(element, context, /flex|grid|table-row/.test(style.get("display") ?? "") ? "space" : undefined);
     // A paragraph whose whole content was dropped, such as a deleted clause, leaves no empty line.
     const isIntact = this.#droppedElementCount === droppedElementCount;
     if (hasLiteralLabel) builder.endLabel(isIntact);

@@ -1,14 +1,16 @@
 // Fits pasted lines to the document: their IDs, references, numbering and notes.
 import { type Attributes, Delta, getBookmarkIds, renewIds } from "@lattice-docs/client";
-import type { Node } from "prosemirror-model";
+import type { Node, ResolvedPos } from "prosemirror-model";
 import { TextSelection, type Transaction } from "prosemirror-state";
 import { convertLinesToDelta, parseWholeLines } from "../binding/conversion.js";
 import { filterAttributes } from "../binding/objects.js";
-import { createLine, getLineFormat } from "../binding/schema.js";
-import { findNearestFormat } from "../editing/commands.js";
+import { clampIndent, createLine, getLineFormat, schema } from "../binding/schema.js";
+import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import { insertLinesAt } from "../editing/table-commands.js";
 import { findCaretLine } from "../structure/caret.js";
 import { createLayout } from "../structure/structure.js";
+import { isSameNumber } from "./renumbering.js";
+import { inferLists } from "./source-numbering.js";
 
 /** The SDK keeps an empty line of this note after the bodies, so that a new body does not take the final newline. */
 const END_NOTE_LINE = new Delta().insert("\n", { note: "end" });
@@ -47,14 +49,45 @@ export function formatReferenceKey({ ref, refForm, refNumeric }: Attributes): st
   return JSON.stringify([ref, refForm, refNumeric]);
 }
 
-/** Makes the clauses among `lines` that have no numbering of their own continue that of the clauses at `lineIndex`. */
-export function adoptNumbering(lines: readonly Node[], doc: Node, lineIndex: number): readonly Node[] {
-  const list = findNearestFormat(doc, lineIndex + 1, "ordered")?.extra.list;
-  if (list === undefined) return lines;
-  return lines.map((line) => {
+/**
+ * Numbers the clauses of another application. Beside a clause of the document they continue its numbering. Anywhere else they
+ * keep the labels that they had.
+ *
+ * @param sourceLabels by the index in `lines`
+ */
+export function numberClauses(
+  lines: readonly Node[],
+  sourceLabels: ReadonlyMap<number, string>,
+  $position: ResolvedPos,
+): readonly Node[] {
+  const { doc } = $position;
+  const numbers = computeClauseNumbers(doc);
+  const lineIndex = $position.index(0);
+  const isText = (index: number) => doc.child(index).childCount > 0 || numbers[index] !== null;
+  const indexes = [...numbers.keys()];
+  const neighbors = [indexes.slice(0, lineIndex + 1).findLast(isText), indexes.slice(lineIndex + 1).find(isText)];
+  const clauseIndex = neighbors.find(
+    (index) => index !== undefined && getLineFormat(doc.child(index)).block === "ordered",
+  );
+  const setList = (line: Node, list: unknown, level?: number) => {
     const format = getLineFormat(line);
-    return format.block === "ordered" ? createLine({ ...format, extra: { list, ...format.extra } }, line.content) : line;
-  });
+    if (format.block !== "ordered" || list === undefined || format.extra.list !== undefined) return line;
+    const indent = level === undefined ? format.indent : clampIndent(level);
+    return createLine({ ...format, indent, extra: { ...format.extra, list } }, line.content);
+  };
+  if (clauseIndex !== undefined)
+    return lines.map((line) => setList(line, getLineFormat(doc.child(clauseIndex)).extra.list));
+  const defaultNumbers = computeClauseNumbers(schema.nodes.doc.create(null, lines));
+  const labels = [...sourceLabels].sort(([first], [second]) => first - second);
+  const needsNoList =
+    numbers.every((number) => number === null) &&
+    labels.every(([index, label]) => isSameNumber(label, defaultNumbers[index] ?? null));
+  if (needsNoList) return lines;
+  const lists = inferLists(
+    labels.map(([index, label]) => ({ label, level: getLineFormat(lines[index]!).indent ?? 0 })),
+  );
+  const listsByLine = new Map(labels.map(([index], offset) => [index, lists[offset]]));
+  return lines.map((line, index) => setList(line, listsByLine.get(index)?.list, listsByLine.get(index)?.level));
 }
 
 /** Inserts the bodies of the notes that were pasted at the selection, in the order of their marks. */
@@ -70,5 +103,7 @@ export function insertNoteBodies(transaction: Transaction, bodies: Delta): void 
   const stepCount = steps.length;
   insertLinesAt(transaction, layout, bodyIndex, bodyIndex < doc.childCount ? bodies : bodies.concat(END_NOTE_LINE));
   const mapPosition = (position: number) => transaction.mapping.slice(stepCount).map(position, -1);
-  transaction.setSelection(TextSelection.create(transaction.doc, mapPosition(selection.anchor), mapPosition(selection.head)));
+  transaction.setSelection(
+    TextSelection.create(transaction.doc, mapPosition(selection.anchor), mapPosition(selection.head)),
+  );
 }

@@ -1,14 +1,18 @@
-// Compares clause numbers before and after a paste, since a reference such as "clause 4.2" is text and does not follow.
+// Compares clause numbers before and after a paste, since a typed "clause 4.2" does not follow its clause.
 import type { Transaction } from "prosemirror-state";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import { formatExamples } from "./paste-conversions.js";
 
 type NumberPair = readonly [oldNumber: string, newNumber: string | null];
 
-function describeChanges(subject: string, pairs: readonly NumberPair[]): string[] {
+export function isSameNumber(oldNumber: string, newNumber: string | null): boolean {
   const removePunctuation = (clauseNumber: string) => clauseNumber.replace(/[()]|\.$/g, "");
+  return removePunctuation(newNumber ?? "") === removePunctuation(oldNumber);
+}
+
+function describeChanges(subject: string, pairs: readonly NumberPair[]): string[] {
   const changes = pairs
-    .filter(([oldNumber, newNumber]) => removePunctuation(newNumber ?? "") !== removePunctuation(oldNumber))
+    .filter(([oldNumber, newNumber]) => !isSameNumber(oldNumber, newNumber))
     .map(([oldNumber, newNumber]) => `${oldNumber.replace(/\.$/, "")} is now ${newNumber ?? "unnumbered"}`);
   if (changes.length === 0) return [];
   return [`${subject} were renumbered, so check the references to them: ${formatExamples(changes)}.`];

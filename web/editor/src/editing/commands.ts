@@ -64,7 +64,7 @@ export function setBlock(block: BlockType | null): Command {
 }
 
 /** Returns the format of the last line of type `block` before `lineIndex`, or else of the first one. */
-export function findNearestFormat(doc: Node, lineIndex: number, block: BlockType): LineFormat | undefined {
+function findNearestFormat(doc: Node, lineIndex: number, block: BlockType): LineFormat | undefined {
   const formats = doc.children.map(getLineFormat);
   const hasType = (format: LineFormat) => format.block === block;
   return formats.slice(0, lineIndex).findLast(hasType) ?? formats.find(hasType);

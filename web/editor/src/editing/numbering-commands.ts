@@ -1,7 +1,7 @@
-import { createList, Delta, parseList, restartList } from "@lattice-docs/client";
+import { createList, parseList, restartList } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
-import { applyDelta } from "../binding/delta-step.js";
+import { setLineAttributes } from "../binding/delta-step.js";
 import { getLineFormat } from "../binding/schema.js";
 import { getStructure } from "../structure/structure.js";
 import { formatLines } from "./commands.js";
@@ -65,11 +65,8 @@ function findListLines(doc: Node, lineIndex: number): number[] {
 
 function setLists(listsByLine: ReadonlyMap<number, string | undefined>): Command {
   return (state, dispatch) => {
-    const edit = new Delta();
-    state.doc.children.forEach((line, index) =>
-      edit.retain(line.content.size).retain(1, listsByLine.has(index) ? { list: listsByLine.get(index) ?? null } : {}),
-    );
-    dispatch?.(applyDelta(state.tr, edit.chop()));
+    const changes = Array.from(listsByLine, ([lineIndex, list = null]) => [lineIndex, { list }] as const);
+    dispatch?.(setLineAttributes(state.tr, new Map(changes)));
     return true;
   };
 }
@@ -107,6 +104,8 @@ export const continueNumbering: Command = (state, dispatch) => {
   const previous = doc.children.slice(0, lineIndex).findLast((_, index) => isNumbered(doc, index));
   const list = isInNumberedLine(state) ? getList(doc.child(lineIndex)) : undefined;
   if (previous === undefined || list === undefined || list === getList(previous)) return false;
-  const lineIndexes = [...doc.children.keys()].filter((index) => index >= lineIndex && getList(doc.child(index)) === list);
+  const lineIndexes = [...doc.children.keys()].filter(
+    (index) => index >= lineIndex && getList(doc.child(index)) === list,
+  );
   return setLists(new Map(lineIndexes.map((index) => [index, getList(previous)])))(state, dispatch);
 };

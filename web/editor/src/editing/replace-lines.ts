@@ -69,4 +69,3 @@ export function createTypedLines(state: EditorState, range: TextRange, text: str
 export function replaceWithText(state: EditorState, range: TextRange, text: string): Transaction {
   return replaceWithLines(state.tr, range, createTypedLines(state, range, text)).scrollIntoView();
 }
-

@@ -63,7 +63,13 @@ function findSelectedCells({ doc, selection }: EditorState, layout: Layout): Cel
 
 /** Returns the cell that occupies a position of the grid. */
 function findCellAt(table: Table, rowIndex: number, columnIndex: number): CellLocation {
-  const range = includeMergedCells({ table, top: rowIndex, left: columnIndex, bottom: rowIndex + 1, right: columnIndex + 1 });
+  const range = includeMergedCells({
+    table,
+    top: rowIndex,
+    left: columnIndex,
+    bottom: rowIndex + 1,
+    right: columnIndex + 1,
+  });
   return { table, cell: table.rows[range.top]!.cells[range.left]!, rowIndex: range.top, columnIndex: range.left };
 }
 
@@ -124,12 +130,6 @@ export function addColumn(side: "left" | "right"): Command {
   });
 }
 
-/** A document without a displayed line would have nowhere to type. */
-function keepOneLine(transaction: Transaction): void {
-  if (getStructure(transaction.doc).findDisplayedLine(0, 1) === null)
-    selectLine(applyDelta(transaction, new Delta().insert("\n")), 0);
-}
-
 function defineRemoval(remove: typeof removeRow, getIndexes: (range: CellRange) => [number, number]): Command {
   return defineTableCommand((transaction, _layout, range) => {
     const [start, end] = getIndexes(range);
@@ -137,14 +137,14 @@ function defineRemoval(remove: typeof removeRow, getIndexes: (range: CellRange) 
       const [layout, table] = refreshTable(transaction, range.table);
       applyDelta(transaction, remove(layout, table!, index));
     }
-    keepOneLine(enterCell(transaction, range.table, range.top, range.left, "start"));
+    enterCell(transaction, range.table, range.top, range.left, "start");
   });
 }
 
 export const deleteRows = defineRemoval(removeRow, ({ top, bottom }) => [top, bottom]);
 export const deleteColumns = defineRemoval(removeColumn, ({ left, right }) => [left, right]);
 export const deleteTable = defineTableCommand((transaction, layout, { table }) =>
-  keepOneLine(selectLine(applyDelta(transaction, removeTable(layout, table)), table.firstLine)),
+  selectLine(applyDelta(transaction, removeTable(layout, table)), table.firstLine),
 );
 
 /** Merges the selected cells, and the given numbers of further rows and columns. */
@@ -189,7 +189,10 @@ export function insertLinesAt(transaction: Transaction, layout: Layout, lineInde
   const index = layout.getLineStart(lineIndex);
   if (lineIndex < doc.childCount) return applyDelta(transaction, new Delta().retain(index).concat(lines));
   const lastFormat = getLineAttributes(doc.lastChild!);
-  const edit = new Delta().retain(index - 1).insert("\n", lastFormat).concat(lines.slice(0, lines.length() - 1));
+  const edit = new Delta()
+    .retain(index - 1)
+    .insert("\n", lastFormat)
+    .concat(lines.slice(0, lines.length() - 1));
   return applyDelta(transaction, edit.retain(1, Delta.AttributeMap.diff(lastFormat, lines.ops.at(-1)!.attributes)));
 }
 

@@ -23,7 +23,11 @@ export function findWholeLines(doc: Node, range: TextRange): TextRange | null {
   const start = startsAtLineEnd ? from + LINE_GAP : from;
   const end = $to.parentOffset === 0 ? to - LINE_GAP : to;
   // The line break beside a cell or a note is no part of it.
-  if (crossesContainers(doc, { from, to: Math.min(start, to) }) || crossesContainers(doc, { from: Math.max(end, from), to })) return null;
+  if (
+    crossesContainers(doc, { from, to: Math.min(start, to) }) ||
+    crossesContainers(doc, { from: Math.max(end, from), to })
+  )
+    return null;
   const isWhole = (startsAtLineEnd || $from.parentOffset === 0) && ($to.parentOffset === 0 || to === $to.end());
   return isWhole && start <= end ? { from: start, to: end } : null;
 }

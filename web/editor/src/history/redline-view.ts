@@ -1,4 +1,11 @@
-import { type Attributes, Delta, getAttributeScope, type Label, MISSING_REFERENCE_TEXT, type Passage } from "@lattice-docs/client";
+import {
+  type Attributes,
+  Delta,
+  getAttributeScope,
+  type Label,
+  MISSING_REFERENCE_TEXT,
+  type Passage,
+} from "@lattice-docs/client";
 import { DOMSerializer, Fragment, type Node as EditorNode } from "prosemirror-model";
 import { createElement } from "../app/dom.js";
 import { parseLines } from "../binding/conversion.js";
@@ -125,7 +132,12 @@ function readVersion(
         content = content.append(node.content);
         if (hasSharedWord(passage, node)) sharedRowIndex ??= rowIndex;
         if (endsLine) {
-          lines.push({ node: node.copy(content), passage, mainRowIndex: sharedRowIndex ?? rowIndexes[0] ?? rowIndex, rowIndexes });
+          lines.push({
+            node: node.copy(content),
+            passage,
+            mainRowIndex: sharedRowIndex ?? rowIndexes[0] ?? rowIndex,
+            rowIndexes,
+          });
           content = Fragment.empty;
           rowIndexes = [];
           sharedRowIndex = null;
@@ -171,8 +183,8 @@ function findChangedFormats(
   keys: readonly string[],
 ): Attributes {
   const [first] = replacedFormats;
-  const changedKeys = Object.keys(first ? { ...first, ...formats } : {}).filter((key) =>
-    getAttributeScope(key) === "inline" && replacedFormats.every((replaced) => replaced[key] !== formats[key]),
+  const changedKeys = Object.keys(first ? { ...first, ...formats } : {}).filter(
+    (key) => getAttributeScope(key) === "inline" && replacedFormats.every((replaced) => replaced[key] !== formats[key]),
   );
   return Object.fromEntries([...changedKeys, ...keys].map((key) => [key, formats[key] ?? null]));
 }
@@ -206,7 +218,12 @@ function splitByFormatChange(passage: Passage): DescribedPassage[] {
   }));
 }
 
-function renderSegment({ type, user, description }: DescribedPassage, segment: EditorNode, endsLine: boolean, labelObject: ObjectLabeler): Node[] {
+function renderSegment(
+  { type, user, description }: DescribedPassage,
+  segment: EditorNode,
+  endsLine: boolean,
+  labelObject: ObjectLabeler,
+): Node[] {
   const content = serializer.serializeFragment(segment.content);
   for (const element of content.querySelectorAll(OBJECT_SELECTOR)) labelObject(element, type);
   // The row marks a change of its line's format.
@@ -231,7 +248,9 @@ function renderRow(line: EditorNode, content: Node[], earlier?: VersionLine, lat
   const row = serializer.serializeNode(line.mark([])) as HTMLElement;
   row.replaceChildren(...content);
   if (!row.hasChildNodes() || line.lastChild?.type === schema.nodes.softBreak) row.append(createElement("br"));
-  const [earlierNumber, laterNumber] = [earlier, later].map((version) => (version?.label && !version.label.isBullet ? version.label.text : null));
+  const [earlierNumber, laterNumber] = [earlier, later].map((version) =>
+    version?.label && !version.label.isBullet ? version.label.text : null,
+  );
   if (earlierNumber !== laterNumber) {
     const marker = createElement("span", { className: "changed-number" });
     marker.toggleAttribute("data-clause-number");

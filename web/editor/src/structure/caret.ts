@@ -1,3 +1,4 @@
+import type { ResolvedPos } from "prosemirror-model";
 import { type EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { findLinePosition } from "../binding/line-search.js";
 import { isInBody } from "./containers.js";
@@ -14,14 +15,16 @@ export function selectLine(transaction: Transaction, lineIndex: number, side: "s
   return transaction.setSelection(TextSelection.create(doc, position));
 }
 
-/** Moves a caret that is in a removed cell or note to the next displayed line, or else the previous one. */
+/** Moves a selection whose ends are in removed cells or notes to the next displayed line, or else the previous one. */
 export function leaveHiddenLine(transaction: Transaction): Transaction {
   const { doc, before, selection } = transaction;
+  const isHidden = ({ parent }: ResolvedPos, lineIndex: number) =>
+    parent.childCount === 0 && !isInBody(parent) && !getStructure(doc, before).isDisplayed(lineIndex);
   const lineIndex = findCaretLine(transaction);
-  if (!selection.empty || doc.child(lineIndex).childCount > 0 || isInBody(doc.child(lineIndex))) return transaction;
+  if (!isHidden(selection.$head, lineIndex) || !isHidden(selection.$anchor, selection.$anchor.index(0)))
+    return transaction;
   const structure = getStructure(doc, before);
   const [next, previous] = [structure.findDisplayedLine(lineIndex, 1), structure.findDisplayedLine(lineIndex, -1)];
-  if (next === lineIndex) return transaction;
   if (next !== null) return selectLine(transaction, next);
   return previous === null ? transaction : selectLine(transaction, previous, "end");
 }

@@ -1,12 +1,13 @@
 // Keeps the structure whole in each local transaction, whichever command or browser event has made it.
-import { BOOKMARK_PREFIX, Delta, getBookmarkIds, getNoteId } from "@lattice-docs/client";
+import { type Attributes, BOOKMARK_PREFIX, Delta, getBookmarkIds, getNoteId } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import type { Transaction } from "prosemirror-state";
 import { getInlineAttributes } from "../binding/conversion.js";
-import { applyDelta, DeltaStep } from "../binding/delta-step.js";
-import { leaveHiddenLine } from "./caret.js";
-import { crossesContainers } from "./containers.js";
-import { createLayout, getStructure } from "./structure.js";
+import { applyDelta, DeltaStep, setLineAttributes } from "../binding/delta-step.js";
+import { getLineFormat } from "../binding/schema.js";
+import { leaveHiddenLine, selectLine } from "./caret.js";
+import { crossesContainers, isInBody } from "./containers.js";
+import { getStructure } from "./structure.js";
 
 interface DeletedRange {
   readonly stepIndex: number;
@@ -16,7 +17,9 @@ interface DeletedRange {
 
 function listDeletedRanges({ steps }: Transaction): DeletedRange[] {
   const ranges: DeletedRange[] = [];
-  steps.forEach((step, stepIndex) => step.getMap().forEach((from, to) => from < to && ranges.push({ stepIndex, from, to })));
+  steps.forEach((step, stepIndex) =>
+    step.getMap().forEach((from, to) => from < to && ranges.push({ stepIndex, from, to })),
+  );
   return ranges;
 }
 
@@ -29,10 +32,7 @@ export function joinsContainers(transaction: Transaction): boolean {
   );
 }
 
-/**
- * Adds what the deletions of `transaction` imply. A note's body is cleared with its mark, and a line that loses all of its
- * bookmarked text takes the bookmark on its newline, so that references outlast the rewording of their clause.
- */
+/** Adds what the deletions of `transaction` imply, and leaves the caret in a displayed line. */
 export function completeTransaction(transaction: Transaction): void {
   if (!transaction.docChanged) return;
   const noteIds = new Set<unknown>();
@@ -43,27 +43,39 @@ export function completeTransaction(transaction: Transaction): void {
     for (const id of keepsLine ? getBookmarkIds(attributes) : [])
       bookmarkPositions.set(id, transaction.mapping.slice(stepIndex).map(lineStart, -1));
   });
-  if (noteIds.size > 0 || bookmarkPositions.size > 0) {
-    const { doc, before } = transaction;
-    const structure = getStructure(doc, before);
-    const edit = new Delta();
-    const changes = new Map<number, Record<string, true>>();
-    for (const [id, position] of bookmarkPositions) {
-      const lineIndex = doc.resolve(position).index(0);
-      if (structure.layout.findBookmark(id) === null && structure.isDisplayed(lineIndex))
-        changes.set(lineIndex, { ...changes.get(lineIndex), [BOOKMARK_PREFIX + id]: true });
-    }
-    if (changes.size > 0 || noteIds.size > 0) {
-      const { lines } = createLayout(doc.children);
-      lines.forEach(({ attributes: { note } }, lineIndex) => {
-        const { size } = doc.child(lineIndex).content;
-        if (noteIds.has(note) && structure.layout.getNoteLabel(note as string) === null) edit.delete(size).retain(1);
-        else edit.retain(size).retain(1, changes.get(lineIndex));
-      });
-      applyDelta(transaction, edit.chop());
-    }
-  }
+  if (bookmarkPositions.size > 0) keepBookmarks(transaction, bookmarkPositions);
+  if (noteIds.size > 0) clearUnmarkedNotes(transaction, noteIds);
+  const { doc, before } = transaction;
+  if (!isInBody(doc.firstChild!) && getStructure(doc, before).findDisplayedLine(0, 1) === null)
+    selectLine(applyDelta(transaction, new Delta().insert("\n")), 0);
   leaveHiddenLine(transaction);
+}
+
+/** A line that has lost all of a bookmark's text takes it on its newline, so that references outlast a rewording. */
+function keepBookmarks(transaction: Transaction, positionsById: ReadonlyMap<string, number>): void {
+  const { doc, before } = transaction;
+  const structure = getStructure(doc, before);
+  const changesByLine = new Map<number, Attributes>();
+  for (const [id, position] of positionsById) {
+    if (structure.layout.findBookmark(id) !== null) continue;
+    const lineIndex = doc.resolve(position).index(0);
+    if (structure.isDisplayed(lineIndex))
+      changesByLine.set(lineIndex, { ...changesByLine.get(lineIndex), [BOOKMARK_PREFIX + id]: true });
+  }
+  if (changesByLine.size > 0) setLineAttributes(transaction, changesByLine);
+}
+
+/** The newlines stay, as those of a cell do. */
+function clearUnmarkedNotes(transaction: Transaction, noteIds: ReadonlySet<unknown>): void {
+  const { doc, before } = transaction;
+  const { layout } = getStructure(doc, before);
+  const edit = new Delta();
+  for (const line of doc.children) {
+    const { note } = getLineFormat(line).extra;
+    if (noteIds.has(note) && layout.getNoteLabel(note as string) === null) edit.delete(line.content.size).retain(1);
+    else edit.retain(line.content.size + 1);
+  }
+  applyDelta(transaction, edit.chop());
 }
 
 /** `keepsLine` is whether the line of `node`, whose text starts at `lineStart`, survives the deletion. */

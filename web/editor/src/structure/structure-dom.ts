@@ -43,7 +43,8 @@ export function presentBlocks(root: ParentNode, lineElements: readonly HTMLEleme
   // A table that exceeds the layout's limits is in no list of tables, and its lines are displayed.
   const plainLines = layout.blocks.filter((block) => typeof block === "number" && layout.lines[block]!.attributes.cell);
   for (const lineIndex of plainLines as number[])
-    for (let parent = lineElements[lineIndex]!.parentElement; parent; parent = parent.parentElement) displayed.add(parent);
+    for (let parent = lineElements[lineIndex]!.parentElement; parent; parent = parent.parentElement)
+      displayed.add(parent);
   for (const element of root.querySelectorAll("[data-path]"))
     updateAttribute(element, "hidden", displayed.has(element) ? null : "");
   let previousNoteId: unknown;

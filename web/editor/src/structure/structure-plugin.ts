@@ -8,7 +8,13 @@ import { countDrawnNode, getDrawnNodeCount } from "../binding/line-view-plugin.j
 import { OBJECT_SELECTOR } from "../binding/objects.js";
 import { createContainerMarks } from "../binding/schema.js";
 import { findCaretLine, selectLine } from "./caret.js";
-import { createFillerElement, listFillers, listLineElements, presentBlocks, presentObjectLabel } from "./structure-dom.js";
+import {
+  createFillerElement,
+  listFillers,
+  listLineElements,
+  presentBlocks,
+  presentObjectLabel,
+} from "./structure-dom.js";
 import { type CellLocation, createLayout, getStructure, Structure } from "./structure.js";
 
 interface StructureState {
@@ -23,10 +29,14 @@ export function getDisplayedStructure(state: EditorState): Structure {
   return structureKey.getState(state)?.structure ?? getStructure(state.doc);
 }
 
+function hidesCaret(structure: Structure, state: EditorState): boolean {
+  return state.selection.empty && !structure.isDisplayed(findCaretLine(state));
+}
+
 function computeState(state: EditorState, previousDoc?: Node): StructureState {
   const { doc } = state;
   let structure = getStructure(doc, previousDoc);
-  if (!structure.isDisplayed(findCaretLine(state))) structure = new Structure(doc.children, findCaretLine(state));
+  if (hidesCaret(structure, state)) structure = new Structure(doc.children, findCaretLine(state));
   const fillers = listFillers(structure.layout).map((filler) => createFillerDecoration(doc, filler));
   return { structure, fillers: DecorationSet.create(doc, fillers) };
 }
@@ -67,7 +77,8 @@ const createContainerView: MarkViewConstructor = (mark, view) => {
   return {
     dom,
     contentDOM,
-    ignoreMutation: ({ type, target }) => type === "attributes" || (type !== "selection" && !contentDOM!.contains(target)),
+    ignoreMutation: ({ type, target }) =>
+      type === "attributes" || (type !== "selection" && !contentDOM!.contains(target)),
   };
 };
 
@@ -103,7 +114,7 @@ export function createStructurePlugin(): Plugin {
       init: (_config, state) => computeState(state),
       apply(transaction, previous, _oldState, state) {
         const structure = getStructure(state.doc, transaction.before);
-        if (structure !== previous.structure || !structure.isDisplayed(findCaretLine(state)))
+        if (structure !== previous.structure || hidesCaret(structure, state))
           return computeState(state, transaction.before);
         return { structure, fillers: previous.fillers.map(transaction.mapping, state.doc) };
       },

@@ -32,7 +32,7 @@ function convertLine(node: Node): CachedLine {
   let line = cachedLines.get(node);
   if (line) return line;
   const runs = node.children.map((child) => ({ insert: child.textContent, attributes: getInlineAttributes(child) }));
-  const objects = node.children.flatMap((child) => getObjectAttributes(child) ?? []);
+  const objects = node.children.map(getObjectAttributes).filter((object) => object !== undefined);
   cachedLines.set(node, (line = { runs, objects, attributes: getLineAttributes(node) }));
   return line;
 }
@@ -143,5 +143,8 @@ export function locateCells(blocks: readonly Block[], lineIndex: number): CellLo
 export function listTables(blocks: readonly Block[]): Table[] {
   return blocks
     .filter((block) => typeof block !== "number")
-    .flatMap((table) => [table, ...table.rows.flatMap(({ cells }) => cells.flatMap((cell) => listTables(cell.blocks)))]);
+    .flatMap((table) => [
+      table,
+      ...table.rows.flatMap(({ cells }) => cells.flatMap((cell) => listTables(cell.blocks))),
+    ]);
 }

@@ -3,7 +3,7 @@ import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
 import { startBusyDocument } from "../support/busy-document.js";
-import { CLAUSE, createLines, SUBCLAUSE } from "../support/lines.js";
+import { CLAUSE, createLines, createTableLines, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
 
 /** The fixtures imitate the markup of each application. They are not captured from it. */
@@ -34,7 +34,8 @@ test("a paste from Word keeps clause levels, formats and white space", async ({ 
     .insert("\nName:\t")
     .insert("terms", { link: "https://example.com/terms" })
     .insert("\n", { indent: 2 })
-    .insert("Year\t2027\n");
+    .concat(createTableLines("t0", ["Year", "2027"]))
+    .insert("\n");
   await scenario.expectConvergence(editor, expected);
 });
 

@@ -1,7 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { POLL_OPTIONS } from "../support/editor-window.js";
-import { CLAUSE, createLines, SUBCLAUSE } from "../support/lines.js";
+import { CLAUSE, createLines, createTableLines, LIST_CLAUSE, normalizeIds, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
 
 const BULLET = { block: "bullet" };
@@ -13,7 +13,7 @@ function createWordItem(label: string, text: string, labelFont = "Arial"): strin
 }
 
 /** Each imitates the markup of an application, and is pasted into an empty document. */
-const PASTES: { name: string; html: string; expected: Delta; notice?: string }[] = [
+const PASTES: { name: string; html: string; expected: Delta; expectedNumbers?: string; notice?: string }[] = [
   {
     name: "Word's soft break",
     html: createWordItem("1.", "Acme<br>\r\nParis") + createWordItem("2.", "Law"),
@@ -33,13 +33,13 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
     name: "further paragraphs of a list item",
     html: "<ol><li><p>Fees</p><p>are due</p><ol type=a><li>now</li></ol>or later</li><li>Law</li></ol>",
     expected: createLines(
-      ["Fees", CLAUSE],
+      ["Fees", LIST_CLAUSE],
       ["are due", { indent: 1 }],
-      ["now", SUBCLAUSE],
+      ["now", { ...LIST_CLAUSE, indent: 1 }],
       ["or later", { indent: 1 }],
-      ["Law", CLAUSE],
+      ["Law", LIST_CLAUSE],
     ),
-    notice: "a is now 1.1",
+    expectedNumbers: "1.,,a.,,2.",
   },
   {
     name: "labels in other scripts, with words, or with check boxes",
@@ -65,8 +65,8 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
   {
     name: "ordinals that an item or a reversed list states",
     html: "<ol reversed><li>a</li><li value=9>b</li><li>c</li></ol>",
-    expected: createLines(["a", CLAUSE], ["b", CLAUSE], ["c", CLAUSE]),
-    notice: "3 is now 1, 9 is now 2, 8 is now 3",
+    expected: createLines(["a", LIST_CLAUSE], ["b", LIST_CLAUSE], ["c", LIST_CLAUSE]),
+    expectedNumbers: "3.,9.,8.",
   },
   {
     name: "labels that the browser generates",
@@ -82,22 +82,27 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
   {
     name: "numbers and paragraphs in cells",
     html: `<table><tr><td>${createWordItem("4.2", "Fee")}<p>5</p></td><td><ol start=3><li><p>100<br>200</p></li></ol></td></tr></table>`,
-    expected: createLines(["4.2 Fee\u20285\t3. 100\u2028200"]),
-    notice: LITERAL_NOTICE,
+    expected: createLines(
+      ["Fee", { ...LIST_CLAUSE, indent: 1, cell: "t0/0/0" }],
+      ["5", { cell: "t0/0/0" }],
+      ["100\u2028200", { ...LIST_CLAUSE, cell: "t0/0/1" }],
+      [""],
+    ),
+    expectedNumbers: "4.2,,3.,",
   },
   {
     name: "merged cells",
     html:
       "<table><tr><td rowspan=2>A</td><td colspan=2>B</td><td>D</td></tr><tr><td>b</td><td></td><td>d</td></tr>" +
       "<tr><td colspan=4>Total</td></tr></table>",
-    expected: createLines(["A\tB\t\tD"], ["\tb\t\td"], ["Total"]),
-    notice: "Table rows",
+    expected: createTableLines("t0", ["A", "B", "<", "D"], ["^", "b", "", "d"], ["Total", "<", "<", "<"]).insert("\n"),
   },
   {
     name: "tabs and tables in a cell, and rows without their table",
     html: "<tr><td>a<span style='mso-tab-count:1'> </span>b</td><td><table><tr><td>1<td>2<tr><td>3<td>4</table></td><td>c</td></tr>",
-    expected: createLines(["a b\t1 | 2\u20283 | 4\tc"]),
-    notice: "Table rows",
+    expected: createLines(["a\tb", { cell: "t0/0/0" }])
+      .concat(createTableLines("t0/0/1/t1", ["1", "2"], ["3", "4"]))
+      .concat(createLines(["", { cell: "t0/0/1" }], ["c", { cell: "t0/0/2" }], [""])),
   },
   {
     name: "symbol fonts",
@@ -133,15 +138,14 @@ const STYLED_PASTES: typeof PASTES = [
       createWordItem("<span class=msoDel><del>4.</del></span><span class=msoIns><ins>1.</ins></span>", "Fees") +
       createWordItem("<del>(b)</del><ins>(a)</ins>", "Law") +
       createWordItem("<del>3.</del>", "Signed"),
-    expected: createLines(["Fees", CLAUSE], ["Law", CLAUSE], ["Signed"]),
-    notice:
-      "Tracked deletions were left out. Tracked insertions became ordinary text. " +
-      "Clauses were renumbered, so check the references to them: (a) is now 2.",
+    expected: createLines(["Fees", LIST_CLAUSE], ["Law", LIST_CLAUSE], ["Signed"]),
+    expectedNumbers: "1.,(a),",
+    notice: "Tracked deletions were left out. Tracked insertions became ordinary text.",
   },
   {
     name: "a deleted table row",
     html: "<table><tr><td>a<td>1<tr><td><p><del>b</del></p><td><del>2</del><o:p>&nbsp;</o:p><tr><td><del>c</del><td>3</table>",
-    expected: createLines(["a\t1"], ["\t3"]),
+    expected: createTableLines("t0", ["a", "1"], ["", "3"]).insert("\n"),
     notice: "Tracked deletions",
   },
   {
@@ -183,15 +187,19 @@ const STYLED_PASTES: typeof PASTES = [
   },
 ];
 
-test.for(STYLED_PASTES)("a paste of $name is stored as displayed", async ({ html, expected, notice }, { scenario }) => {
-  const { editor } = await scenario.start("\n");
+test.for(STYLED_PASTES)(
+  "a paste of $name is stored as displayed",
+  async ({ html, expected, expectedNumbers, notice }, { scenario }) => {
+    const { editor } = await scenario.start("\n");
 
-  await editor.pasteFromClipboard({ "text/html": html });
+    await editor.pasteFromClipboard({ "text/html": html });
 
-  await scenario.expectConvergence(editor, expected);
-  const notices = await editor.page.getByRole("alert").allTextContents();
-  expect(notices).toEqual(notice ? [expect.stringContaining(notice)] : []);
-});
+    await scenario.expectConvergence(editor, expected);
+    if (expectedNumbers) expect((await editor.getClauseNumbers()).join()).toBe(expectedNumbers);
+    const notices = await editor.page.getByRole("alert").allTextContents();
+    expect(notices).toEqual(notice ? [expect.stringContaining(notice)] : []);
+  },
+);
 
 test("an exact paste removes the notice of the previous paste", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
@@ -207,11 +215,14 @@ test("an exact paste removes the notice of the previous paste", async ({ scenari
 test("a paste keeps the meaning of its source, or says what it changed", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 
-  for (const { name, html, expected, notice } of PASTES) {
+  for (const { name, html, expected, expectedNumbers, notice } of PASTES) {
     await editor.paste({ "text/html": html });
 
     await editor.waitForStatus("Saved");
-    await expect.poll(() => scenario.readContents(), { ...POLL_OPTIONS, message: name }).toEqual(expected);
+    await expect
+      .poll(() => scenario.readContents().then(normalizeIds), { ...POLL_OPTIONS, message: name })
+      .toEqual(expected);
+    if (expectedNumbers) expect((await editor.getClauseNumbers()).join(), name).toBe(expectedNumbers);
     const notices = await editor.page.getByRole("alert").allTextContents();
     expect(notices, name).toEqual(notice ? [expect.stringContaining(notice)] : []);
     if (notice) await editor.clickButton("Dismiss");
@@ -226,28 +237,44 @@ test.for([
     html:
       "<p>in cash<a href='#_ftn1' style='mso-footnote-id:ftn1'>[1]</a></p><div style='mso-element:footnote-list'>" +
       "<br clear=all><hr><div style='mso-element:footnote' id=ftn1><p><a href='#_ftnref1'>[1]</a> 30 days</p></div></div>",
-    expectedNote: "[1] 30 days",
   },
   {
     name: "LibreOffice",
     html:
       '<p>in cash<a class="sdfootnoteanc" href="#sdfootnote1sym">[1]</a></p>' +
       '<div id="sdfootnote1"><p><a class="sdfootnotesym" href="#sdfootnote1anc">1</a>30 days</p></div>',
-    expectedNote: "1 30 days",
   },
   {
     name: "a web page",
-    html: '<p>in cash<a href="#fn1">[1]</a></p><section class="footnotes"><hr><ol><li><p>30 days</p></li></ol></section>',
-    expectedNote: "1.\t30 days",
+    html:
+      '<p>in cash<sup><a href="#fn1">1</a></sup></p>' +
+      '<section class="footnotes"><hr><ol><li id=fn1><p>30 days <a href="#fnref1">↩</a></p></li></ol></section>',
   },
-])("a footnote from $name follows the clause in which it is pasted", async ({ html, expectedNote }, { scenario }) => {
+])("a footnote from $name stays a footnote", async ({ html }, { scenario }) => {
+  const { editor } = await scenario.start(createLines(["Pay today", CLAUSE]));
+  await editor.select(4);
+
+  await editor.paste({ "text/html": html });
+  await editor.type(" ");
+
+  const expected = new Delta().insert("Pay in cash").insert("\ufffc", { footnote: "t0" });
+  await scenario.expectConvergence(
+    editor,
+    expected.concat(createLines([" today", CLAUSE], ["30 days", { note: "t0" }], ["", { note: "end" }])),
+  );
+  expect(await editor.page.getByRole("alert").count()).toBe(0);
+});
+
+test("a footnote that no mark links to follows the clause in which it is pasted", async ({ scenario }) => {
+  const html =
+    '<p>in cash<a href="#fn1">[1]</a></p><section class="footnotes"><hr><ol><li><p>30 days</p></li></ol></section>';
   const { editor } = await scenario.start(createLines(["Pay  today.", CLAUSE]));
   await editor.select(4);
 
   await editor.paste({ "text/html": html });
   await editor.type("!");
 
-  await scenario.expectConvergence(editor, createLines(["Pay in cash[1]! today.", CLAUSE], [expectedNote]));
+  await scenario.expectConvergence(editor, createLines(["Pay in cash[1]! today.", CLAUSE], ["1.\t30 days"]));
 });
 
 test("clauses from Word are not joined to the clause at the caret", async ({ scenario }) => {

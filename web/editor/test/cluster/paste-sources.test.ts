@@ -191,7 +191,7 @@ test("fields keep their cells, and a placeholder is not a value", async ({ scena
       "<tr><td><input><td><input value=200></table><p id=last>End</p>",
   );
 
-  await scenario.expectConvergence(editor, "Penalty USD\nBolts\t10\n\t200\nEnd\n");
+  await scenario.expectConvergence(editor, "Penalty USD\nBolts\n10\n\n200\nEnd\n");
   expect(await editor.page.getByRole("alert").textContent()).toContain("form fields");
 });
 
@@ -204,7 +204,7 @@ test.for([
   [
     "a value that equals the next cell",
     "<table><tr><td>Bolts<td><input value=10><td>10<td><input value=100></table>",
-    "Bolts\t10\t10\t100",
+    "Bolts\n10\n10\n100\n",
   ],
   [
     "inline flex items",

@@ -1,5 +1,6 @@
 import type { CDPSession, Locator, Page } from "playwright-core";
 import { expect } from "vitest";
+import { LINE_SELECTOR } from "../../src/binding/schema.js";
 import { getBrowserName } from "./browser.js";
 
 /** Only bounds a failing test; it includes a failover. */
@@ -21,7 +22,7 @@ export class EditorWindow {
     readonly skipTest?: (reason: string) => void,
   ) {
     this.textbox = page.locator(".lattice-document");
-    this.lines = this.textbox.locator("> *");
+    this.lines = this.textbox.locator(LINE_SELECTOR);
   }
 
   async load(url: string): Promise<void> {
@@ -43,15 +44,37 @@ export class EditorWindow {
   }
 
   getText(): Promise<string> {
-    return this.textbox.evaluate((root) => {
+    return this.textbox.evaluate((root, lineSelector) => {
       const readText = (node: Node): string => {
+        if (node instanceof Element && node.hasAttribute("data-object")) return "\ufffc";
         if (!(node instanceof Element) || node.childElementCount === 0) {
           return node instanceof HTMLBRElement && "softBreak" in node.dataset ? "\u2028" : node.textContent!;
         }
         return [...node.childNodes].map(readText).join("");
       };
-      return [...root.children].map((line) => `${readText(line)}\n`).join("");
-    });
+      return [...root.querySelectorAll(lineSelector)].map((line) => `${readText(line)}\n`).join("");
+    }, LINE_SELECTOR);
+  }
+
+  /** Returns the text of each displayed cell by row, with the spans of a merged one, such as "Total 1×2". */
+  getTableCells(table = this.textbox.locator("table").first()): Promise<string[][]> {
+    return table.evaluate(({ rows }: HTMLTableElement) =>
+      [...rows]
+        .filter(({ hidden }) => !hidden)
+        .map(({ cells }) =>
+          [...cells]
+            .filter(({ hidden }) => !hidden)
+            .map(
+              ({ textContent, rowSpan, colSpan }) =>
+                textContent + (rowSpan * colSpan > 1 ? ` ${rowSpan}×${colSpan}` : ""),
+            ),
+        ),
+    );
+  }
+
+  async chooseMenuItem(menuName: string, itemName: string): Promise<void> {
+    await this.clickButton(menuName);
+    await this.page.getByRole("menuitem", { name: itemName }).click();
   }
 
   getMarkup(): Promise<string> {
@@ -76,13 +99,14 @@ export class EditorWindow {
       async (root, indexes) => {
         const findPoint = (index: number): [Node, number] => {
           let offset = index;
-          for (const line of root.children) {
+          for (const line of root.querySelectorAll(indexes.lineSelector)) {
             const walker = document.createTreeWalker(line);
             for (let node = walker.nextNode(); node; node = walker.nextNode()) {
+              if (node.parentElement!.closest("[data-object]")) continue;
               if (node instanceof Text) {
                 if (offset <= node.length) return [node, offset];
                 offset -= node.length;
-              } else if ((node as Element).hasAttribute("data-soft-break") && offset-- === 0) {
+              } else if ((node as Element).matches("[data-soft-break], [data-object]") && offset-- === 0) {
                 return [node.parentNode!, [...node.parentNode!.childNodes].indexOf(node as Element)];
               }
             }
@@ -96,7 +120,7 @@ export class EditorWindow {
         getSelection()!.setBaseAndExtent(...findPoint(indexes.anchor), ...findPoint(indexes.head));
         document.dispatchEvent(new Event("selectionchange"));
       },
-      { anchor, head },
+      { anchor, head, lineSelector: LINE_SELECTOR },
     );
   }
 

@@ -10,6 +10,7 @@ import { formatEditorUrl, getBrowserName, launchBrowser } from "./browser.js";
 import { EditorWindow, POLL_OPTIONS } from "./editor-window.js";
 import type { FaultyNetwork } from "./faulty-network.js";
 import type { User } from "./global-setup.js";
+import { normalizeIds } from "./lines.js";
 
 interface LogEntry {
   seq: number;
@@ -120,11 +121,11 @@ export class Scenario {
     return (await this.#operator.requestJson<{ edits: LogEntry[] }>(path)).edits;
   }
 
-  /** Waits until the screen, the stored document and bob's copy have `expected`. A string ignores formats. */
+  /** Waits until the screen, the stored document and bob's copy have `expected`. A string ignores formats, and a Delta has `normalizeIds`. */
   async expectConvergence(editor: EditorWindow, expected: string | Delta): Promise<void> {
     await editor.waitForText(getText(toDelta(expected)));
     await editor.waitForStatus("Saved");
-    const readStored = () => (typeof expected === "string" ? this.readText() : this.readContents());
+    const readStored = () => (typeof expected === "string" ? this.readText() : this.readContents().then(normalizeIds));
     await expect.poll(readStored, POLL_OPTIONS).toEqual(expected);
     const remote = this.#remote;
     if (remote) await expect.poll(() => remote.getText(), POLL_OPTIONS).toBe(getText(toDelta(expected)));

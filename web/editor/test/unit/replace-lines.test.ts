@@ -11,7 +11,8 @@ import {
   convertTransformToDelta,
 } from "../../src/binding/index.js";
 import { splitLine, typeText } from "../../src/editing/commands.js";
-import { dropLines, replaceWithLines } from "../../src/editing/replace-lines.js";
+import { replaceWithLines } from "../../src/editing/replace-lines.js";
+import { dropLines } from "../../src/editing/whole-lines.js";
 import { contents, PROPERTY_OPTIONS } from "../support/arbitraries.js";
 import { createState, runCommand } from "../support/editor-state.js";
 
