@@ -30,7 +30,7 @@ export {
   restartList,
 } from "./layout/list-definition.js";
 export { formatCount } from "./layout/number-formats.js";
-export { insertFootnote, insertReference } from "./layout/object-edits.js";
+export { insertFootnote, insertNoteBodies, insertReference } from "./layout/object-edits.js";
 export * from "./layout/table-edits.js";
 export type * from "./storage/edit-store.js";
 export { IndexedDbStore } from "./storage/indexed-db-store.js";

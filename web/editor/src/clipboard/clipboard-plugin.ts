@@ -30,7 +30,7 @@ import {
   PDF_FORMATS,
   UNKNOWN_FORMATS,
 } from "./paste-conversions.js";
-import { insertNoteBodies, numberClauses, renewPastedIds } from "./paste-preparation.js";
+import { pasteNoteBodies, numberClauses, renewPastedIds } from "./paste-preparation.js";
 import { findLabels, joinWrappedLines } from "./plain-lines.js";
 import { isUnescapedText, normalizePlainText, restoreEdgeSpaces } from "./plain-text.js";
 import { describeRenumbering } from "./renumbering.js";
@@ -225,7 +225,7 @@ class PasteHandler {
         const noteLines = parseWholeLines(notes.ops).map((line) => moveToContainer(line, $to.parent));
         transaction.insert(endsBeforeLine ? $to.before() : $to.after(), noteLines);
       }
-      insertNoteBodies(transaction, noteBodies);
+      pasteNoteBodies(transaction, noteBodies);
       view.dispatch(transaction);
       if (view.state.doc === transaction.before) return;
       const isPhrase = lines.length === 1 && !endsBeforeLine && $to.parent.content.size > lines[0]!.content.size;

@@ -1,19 +1,15 @@
 // Fits pasted lines to the document: their IDs, references, numbering and notes.
-import { type Attributes, Delta, getBookmarkIds, renewIds } from "@lattice-docs/client";
+import { type Attributes, type Delta, getBookmarkIds, insertNoteBodies, renewIds } from "@lattice-docs/client";
 import type { Node, ResolvedPos } from "prosemirror-model";
 import { TextSelection, type Transaction } from "prosemirror-state";
-import { convertLinesToDelta, parseWholeLines } from "../binding/conversion.js";
+import { convertLinesToDelta, convertPositionToIndex, parseWholeLines } from "../binding/conversion.js";
+import { applyDelta } from "../binding/delta-step.js";
 import { filterAttributes } from "../binding/objects.js";
 import { clampIndent, createLine, getLineFormat, schema } from "../binding/schema.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
-import { insertLinesAt } from "../editing/table-commands.js";
-import { findCaretLine } from "../structure/caret.js";
 import { createLayout } from "../structure/structure.js";
 import { isSameNumber } from "./renumbering.js";
 import { inferLists } from "./source-numbering.js";
-
-/** The SDK keeps an empty line of this note after the bodies, so that a new body does not take the final newline. */
-const END_NOTE_LINE = new Delta().insert("\n", { note: "end" });
 
 /**
  * Gives the tables and notes of a paste IDs that the document does not have. A reference whose target is in neither becomes
@@ -91,17 +87,12 @@ export function numberClauses(
 }
 
 /** Inserts the bodies of the notes that were pasted at the selection, in the order of their marks. */
-export function insertNoteBodies(transaction: Transaction, bodies: Delta): void {
+export function pasteNoteBodies(transaction: Transaction, bodies: Delta): void {
   if (bodies.ops.length === 0) return;
   const { doc, selection, steps } = transaction;
-  const layout = createLayout(doc.children);
-  let bodyIndex = doc.childCount;
-  for (let lineIndex = bodyIndex - 1; layout.lines[lineIndex]?.attributes.note !== undefined; lineIndex--) {
-    const markLine = layout.findNoteMark(layout.lines[lineIndex]!.attributes.note as string);
-    if (markLine === null ? bodyIndex === doc.childCount : markLine > findCaretLine(transaction)) bodyIndex = lineIndex;
-  }
   const stepCount = steps.length;
-  insertLinesAt(transaction, layout, bodyIndex, bodyIndex < doc.childCount ? bodies : bodies.concat(END_NOTE_LINE));
+  const markIndex = convertPositionToIndex(doc, selection.to);
+  applyDelta(transaction, insertNoteBodies(createLayout(doc.children), markIndex, bodies.ops));
   const mapPosition = (position: number) => transaction.mapping.slice(stepCount).map(position, -1);
   transaction.setSelection(
     TextSelection.create(transaction.doc, mapPosition(selection.anchor), mapPosition(selection.head)),

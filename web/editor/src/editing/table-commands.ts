@@ -184,7 +184,7 @@ export function addParagraph(side: "above" | "below"): Command {
 }
 
 /** Inserts whole `lines` before the line at `lineIndex`. After the last line, they take its final newline. */
-export function insertLinesAt(transaction: Transaction, layout: Layout, lineIndex: number, lines: Delta): Transaction {
+function insertLinesAt(transaction: Transaction, layout: Layout, lineIndex: number, lines: Delta): Transaction {
   const { doc } = transaction;
   const index = layout.getLineStart(lineIndex);
   if (lineIndex < doc.childCount) return applyDelta(transaction, new Delta().retain(index).concat(lines));

@@ -4,7 +4,7 @@ import { baseKeymap, chainCommands } from "prosemirror-commands";
 import { type Command, TextSelection } from "prosemirror-state";
 import { convertLinesToDelta } from "../../src/binding/conversion.js";
 import { copyLines } from "../../src/clipboard/copied-lines.js";
-import { insertNoteBodies, renewPastedIds } from "../../src/clipboard/paste-preparation.js";
+import { pasteNoteBodies, renewPastedIds } from "../../src/clipboard/paste-preparation.js";
 import { ACTIONS } from "../../src/editing/actions.js";
 import { splitLine, typeText } from "../../src/editing/commands.js";
 import { deleteAtContainerEdge, deleteRange } from "../../src/editing/delete-range.js";
@@ -52,7 +52,7 @@ export function pasteRange(first: number, second: number): Command {
     const [lines, notes] = [copy.lines, copy.notes].map((copied) => copied.map(({ node }) => node));
     const pasted = renewPastedIds(lines!, convertLinesToDelta(notes!), () => doc);
     const transaction = pasteLines(state.tr, selection, pasted.lines, findWholeLines(doc, range) !== null);
-    insertNoteBodies(transaction, pasted.noteBodies);
+    pasteNoteBodies(transaction, pasted.noteBodies);
     dispatch?.(transaction);
     return true;
   };
