@@ -30,7 +30,11 @@ export function showCommandDialog(
     if (!view.editable) throw new Error("The document has become read-only.");
     if (!command(view.state, view.dispatch)) throw new Error("Someone else has changed the text at the caret.");
   };
-  showDialog({ title, content, submit: { label, run: runCommand }, onClose: () => (onClose?.(), view.focus()) });
+  const closeDialog = () => {
+    onClose?.();
+    view.focus();
+  };
+  showDialog({ title, content, submit: { label, run: runCommand }, onClose: closeDialog });
 }
 
 function createNumberInput(value: number, min: number, max: number): HTMLInputElement {

@@ -82,8 +82,11 @@ export function writeSelection(selection: Selection, data: DataTransfer): void {
   const container = document.createElement("div");
   container.append(serializeHtml(selection));
   container.firstElementChild?.setAttribute("data-pm-slice", `${slice.openStart} ${slice.openEnd} []`);
-  // LibreOffice reads a literal tab as a space.
-  data.setData("text/html", container.innerHTML.replaceAll("\t", "&#9;"));
+  // LibreOffice reads a literal tab as a space, and Word knows only the property that browsers no longer write.
+  const html = container.innerHTML
+    .replaceAll("\t", "&#9;")
+    .replaceAll('<br style="break-before: page;">', '<br style="page-break-before: always">');
+  data.setData("text/html", html);
   data.setData("text/plain", serializeText(slice, selection));
 }
 
@@ -129,7 +132,7 @@ function serializeHtml(selection: Selection): DocumentFragment {
       const label = getObjectLabel(objects[objectIndex]!, index);
       if (label !== undefined) presentObjectLabel(object, label);
       if (object.dataset.object !== "break") return;
-      object.appendChild(document.createElement("br")).style.pageBreakBefore = "always";
+      object.appendChild(document.createElement("br")).style.breakBefore = "page";
     });
     if (labels[index]) {
       const marker = document.createElement("span");

@@ -126,7 +126,8 @@ class RemoteCursorOverlay implements PluginView {
     }
     if (selection.head >= from && selection.head <= to) {
       const bounds = this.#view.coordsAtPos(convertIndexToPosition(doc, selection.head), -1);
-      shapes.push({ className: "lattice-caret", participant, bounds });
+      // A line of a removed cell has no height.
+      if (bounds.bottom > bounds.top) shapes.push({ className: "lattice-caret", participant, bounds });
     }
     return shapes;
   }

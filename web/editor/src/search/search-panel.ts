@@ -91,28 +91,28 @@ export class SearchPanel {
   }
 
   #bindKeys(isTextDisplayed: () => boolean): void {
-    const bindKeys = (target: GlobalEventHandlers, actions: Record<string, () => boolean | void>) => {
-      const commands = Object.entries(actions).map(([key, run]) => [key, () => run() !== false] as const);
+    const bindKeys = (target: GlobalEventHandlers, isAvailable: () => boolean, actions: Record<string, () => void>) => {
+      const commands = Object.entries(actions).map(
+        ([key, run]) => [key, () => isAvailable() && (run(), true)] as const,
+      );
       const handleKey = keydownHandler(Object.fromEntries(commands));
       target.addEventListener("keydown", (event) => {
         if (!event.isComposing && handleKey(this.#view, event)) event.preventDefault();
       });
     };
-    const isAvailable = () => isTextDisplayed() && document.querySelector("dialog") === null;
-    const selectMatch = (direction: 1 | -1) => () =>
-      isAvailable() && this.#search !== null && this.#selectAdjacentMatch(direction);
-    bindKeys(document, {
-      [FIND_SHORTCUT]: () => isAvailable() && this.open(),
-      [REPLACE_SHORTCUT]: () => isAvailable() && this.open(true),
+    const canOpen = () => isTextDisplayed() && document.querySelector("dialog") === null;
+    const isOpen = () => this.#search !== null && canOpen();
+    const [selectNext, selectPrevious] = [() => this.#selectAdjacentMatch(1), () => this.#selectAdjacentMatch(-1)];
+    bindKeys(document, canOpen, {
+      [FIND_SHORTCUT]: () => this.open(),
+      [REPLACE_SHORTCUT]: () => this.open(true),
       // macOS reserves ⌘H.
-      "Mod-Shift-h": () => isAvailable() && this.open(true),
-      "Mod-g": selectMatch(1),
-      "Mod-Shift-g": selectMatch(-1),
+      "Mod-Shift-h": () => this.open(true),
     });
-    for (const element of [this.element, this.#view.dom])
-      bindKeys(element, { Escape: () => this.#search !== null && this.#close() });
-    bindKeys(this.#findField, { Enter: selectMatch(1), "Shift-Enter": selectMatch(-1) });
-    bindKeys(this.#replaceField, { Enter: () => this.#replaceCurrent() });
+    bindKeys(document, isOpen, { "Mod-g": selectNext, "Mod-Shift-g": selectPrevious });
+    for (const element of [this.element, this.#view.dom]) bindKeys(element, isOpen, { Escape: () => this.#close() });
+    bindKeys(this.#findField, isOpen, { Enter: selectNext, "Shift-Enter": selectPrevious });
+    bindKeys(this.#replaceField, isOpen, { Enter: () => this.#replaceCurrent() });
   }
 
   #close(): void {

@@ -3,7 +3,7 @@ import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
 import { startBusyDocument } from "../support/busy-document.js";
-import { CLAUSE, createLines, createTableLines, SUBCLAUSE } from "../support/lines.js";
+import { CLAUSE, createLines, createTableLines, LIST_CLAUSE, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
 
 /** The fixtures imitate the markup of each application. They are not captured from it. */
@@ -105,10 +105,10 @@ test("a paste from Google Docs keeps clause levels and formats", async ({ scenar
     .insert("\n", { block: "h2", align: "center" })
     .insert("Fees", { bold: true })
     .insert("  due", { italic: true })
-    .insert("\n", { block: "ordered" })
+    .insert("\n", LIST_CLAUSE)
     .insert("old", { strike: true })
     .insert("site", { link: "https://example.com/" })
-    .insert("\n", { block: "ordered", indent: 1 })
+    .insert("\n", { ...LIST_CLAUSE, indent: 1 })
     .insert("\nCO")
     .insert("2", { script: "sub" })
     .insert("\n", { block: "bullet" });

@@ -40,6 +40,7 @@ const PASTES: { name: string; html: string; expected: Delta; expectedNumbers?: s
       ["Law", LIST_CLAUSE],
     ),
     expectedNumbers: "1.,,a.,,2.",
+    notice: "does not say how the first list was numbered",
   },
   {
     name: "labels in other scripts, with words, or with check boxes",

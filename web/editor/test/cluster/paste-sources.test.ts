@@ -204,7 +204,7 @@ test.for([
   [
     "a value that equals the next cell",
     "<table><tr><td>Bolts<td><input value=10><td>10<td><input value=100></table>",
-    "Bolts\n10\n10\n100\n",
+    "Bolts\n10\n10\n100",
   ],
   [
     "inline flex items",
