@@ -67,6 +67,10 @@ function showFileDialog(fileInput: HTMLInputElement, content: Node[], openFile: 
 }
 
 function showOmissions(omissions: readonly Omission[], onClose: () => void): void {
+  if (omissions.length === 0) {
+    onClose();
+    return;
+  }
   const items = omissions.map(({ message, count }) => createElement("li", {}, `${message} (${count})`));
   showDialog({
     title: "How the document differs from the file",

@@ -87,6 +87,12 @@ function defineAttributeMark(isInclusive: boolean): MarkSpec {
   };
 }
 
+/** `color` is #rrggbb. */
+function isDarkColor(color: string): boolean {
+  const [red, green, blue] = [1, 3, 5].map((index) => Number.parseInt(color.slice(index, index + 2), 16));
+  return 0.3 * red! + 0.6 * green! + 0.1 * blue! < 70;
+}
+
 const CONTAINER_TAGS = ["table", "tr", "td"] as const;
 
 function renderContainer({ attrs }: Mark): DOMOutputSpec {
@@ -190,6 +196,7 @@ export const schema = new Schema({
         // The page's Content-Security-Policy forbids a `style` attribute, but not this property.
         const element = document.createElement("span");
         element.dataset.highlight = element.style.backgroundColor = mark.attrs.value as string;
+        if (isDarkColor(mark.attrs.value as string)) element.style.color = "#fff";
         return { dom: element, contentDOM: element };
       },
     },

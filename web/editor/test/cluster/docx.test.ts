@@ -2,6 +2,7 @@ import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { takeBinaryDownload } from "../support/downloads.js";
 import type { EditorWindow } from "../support/editor-window.js";
+import { normalizeIds } from "../support/lines.js";
 import { type Scenario, test } from "../support/scenario.js";
 
 const CONTRACT = new Delta()
@@ -14,9 +15,9 @@ const CONTRACT = new Delta()
   .insert("\n", { block: "ordered", indent: 1 });
 const CONTRACT_TEXT = "Supply\nPay 100\non delivery\n";
 
-async function createContractFile(scenario: Scenario): Promise<Uint8Array> {
+async function createContractFile(scenario: Scenario, contents = CONTRACT): Promise<Uint8Array> {
   const client = scenario.createClient("operator");
-  await client.createDocument(`${scenario.documentId}-source`, CONTRACT);
+  await client.createDocument(`${scenario.documentId}-source`, contents);
   return client.getHistory(`${scenario.documentId}-source`).exportDocx();
 }
 
@@ -26,9 +27,8 @@ async function openFile(editor: EditorWindow, name: string, bytes: Uint8Array): 
   await editor.clickButton("Open");
 }
 
-async function closeOmissions(editor: EditorWindow): Promise<void> {
-  await editor.page.getByRole("dialog").getByRole("listitem").getByText("Styles, fonts").waitFor();
-  await editor.clickButton("Close");
+async function convertFile(scenario: Scenario, file: Uint8Array): Promise<Delta> {
+  return (await scenario.createClient("bob").convertDocx(scenario.documentId, file)).content;
 }
 
 test("Open fills an empty document for a token of that document alone, as one undo step", async ({ scenario }) => {
@@ -40,9 +40,9 @@ test("Open fills an empty document for a token of that document alone, as one un
   await openFile(editor, "notes.docx", new TextEncoder().encode("Not a Word file"));
   await editor.page.getByRole("alert").getByText("not a Word document").waitFor();
   await openFile(editor, "supply.docx", file);
-  await closeOmissions(editor);
 
-  await scenario.expectConvergence(editor, CONTRACT);
+  await scenario.expectConvergence(editor, normalizeIds(await convertFile(scenario, file)));
+  expect((await scenario.readContents()).ops.at(-1)!.attributes).toHaveProperty("template");
   await editor.press("ControlOrMeta+z");
   await scenario.expectConvergence(editor, new Delta().insert("\n"));
 });
@@ -56,7 +56,6 @@ test("Open creates a document with the file's name, and Download includes the la
   await editor.clickButton("Open…");
 
   await openFile(editor, `${scenario.documentId} (v2).docx`, file);
-  await closeOmissions(editor);
 
   await editor.page.getByRole("banner").getByText(`${scenario.documentId}-v2`).waitFor();
   await editor.waitForText(CONTRACT_TEXT);
@@ -65,20 +64,23 @@ test("Open creates a document with the file's name, and Download includes the la
   await editor.type("New ");
   await editor.clickButton("Download");
   const download = await takeBinaryDownload(downloadDirectory);
-  const { content } = await scenario.createClient("bob").convertDocx(scenario.documentId, download);
-  expect(content).toEqual(new Delta().insert("New ").concat(CONTRACT));
+  const omitTemplate = (contents: Delta) =>
+    normalizeIds(contents.compose(new Delta().retain(contents.length() - 1).retain(1, { template: null })));
+  const expected = new Delta().insert("New ").concat(await convertFile(scenario, file));
+  expect(omitTemplate(await convertFile(scenario, download))).toEqual(omitTemplate(expected));
 });
 
-test("the link of a missing document creates it from a file", async ({ scenario }) => {
-  const file = await createContractFile(scenario);
+test("the link of a missing document creates it from a file, and lists its omissions", async ({ scenario }) => {
+  const file = await createContractFile(scenario, CONTRACT.compose(new Delta().retain(6, { "bookmark:unused": true })));
   const editor = await scenario.loadPage();
   await editor.clickButton("Open a Word file…");
 
   await openFile(editor, "supply.docx", file);
-  await closeOmissions(editor);
+  await editor.page.getByRole("dialog").getByRole("listitem").getByText("Bookmarks").waitFor();
+  await editor.clickButton("Close");
 
   await editor.textbox.waitFor();
-  await scenario.expectConvergence(editor, CONTRACT);
+  await scenario.expectConvergence(editor, normalizeIds(await convertFile(scenario, file)));
 });
 
 test("the SDK refuses a path instead of a file, and a damaged file creates nothing", async ({ scenario }) => {
