@@ -5,7 +5,7 @@ import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirro
 import { EditorView } from "prosemirror-view";
 import { watchNewConflicts } from "../conflicts/new-conflicts.js";
 import { leaveHiddenLine } from "../structure/caret.js";
-import { completeTransaction, joinsContainers } from "../structure/local-edits.js";
+import { completeTransaction, insertsContainer, joinsContainers } from "../structure/local-edits.js";
 import { createStructurePlugin } from "../structure/structure-plugin.js";
 import {
   composeDeltas,
@@ -205,7 +205,7 @@ export class EditorBinding {
     // The append yields only to a user who is still typing there.
     const insertsFirst = isAppend
       ? getEditingTimeMillis() - this.#lastRemoteAppendMillis >= CONCURRENCY_MILLIS
-      : insertIndex !== null && insertsWholeLines(doc, screenEdit, insertIndex);
+      : insertIndex !== null && (insertsWholeLines(doc, screenEdit, insertIndex) || insertsContainer(doc, screenEdit));
     const hasPriority =
       insertIndex === null ||
       insertsFirst ||

@@ -2,7 +2,7 @@
 import { type Attributes, BOOKMARK_PREFIX, Delta, getBookmarkIds, getNoteId } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import type { Transaction } from "prosemirror-state";
-import { getInlineAttributes } from "../binding/conversion.js";
+import { getInlineAttributes, isLineStart } from "../binding/conversion.js";
 import { applyDelta, DeltaStep, setLineAttributes } from "../binding/delta-step.js";
 import { getLineFormat } from "../binding/schema.js";
 import { leaveHiddenLine, selectLine } from "./caret.js";
@@ -100,4 +100,18 @@ function visitDeletedNodes(
       if (to <= end) break;
     }
   }
+}
+
+/**
+ * Returns whether `edit` inserts lines of a cell or a note at the start of a line. They must precede another user's concurrent
+ * insert there, which would otherwise become their text.
+ */
+export function insertsContainer(doc: Node, { ops }: Delta): boolean {
+  let index = 0;
+  return ops.some((operation, opIndex) => {
+    if (operation.insert === undefined) index += Delta.Op.length(operation);
+    const { cell, note } = operation.attributes ?? {};
+    const endsInsert = operation.insert !== undefined && ops[opIndex + 1]?.insert === undefined;
+    return endsInsert && (cell ?? note) !== undefined && isLineStart(doc, index);
+  });
 }

@@ -11,7 +11,7 @@ import {
   convertTransformToDelta,
 } from "../../src/binding/index.js";
 import { findCaretLine } from "../../src/structure/caret.js";
-import { joinsContainers } from "../../src/structure/local-edits.js";
+import { insertsContainer, joinsContainers } from "../../src/structure/local-edits.js";
 import { getStructure, Structure } from "../../src/structure/structure.js";
 import { PROPERTY_OPTIONS } from "../support/arbitraries.js";
 import { CONTRACT, type Gesture, gestures, getCommand } from "../support/contract-arbitraries.js";
@@ -109,9 +109,11 @@ test("text that is typed in a cell concurrently with any gesture stays in that c
       const typing = new Delta().retain(indexes[choice % indexes.length]!).insert(PROBE);
       const cell = findProbeCell(base.compose(typing)) as string | undefined;
       fc.pre(cell !== undefined);
-      const edit = convertTransformToDelta(runGesture(base, gesture));
+      const transaction = runGesture(base, gesture);
+      const edit = convertTransformToDelta(transaction);
+      const insertsFirst = insertsContainer(transaction.before, edit);
 
-      const merged = base.compose(edit).compose(edit.transform(typing, false));
+      const merged = base.compose(edit).compose(edit.transform(typing, insertsFirst));
 
       // A nested table leaves with its outer cell's text, and a pasted one may take the index of the typing.
       const outerCell = cell.split("/").slice(0, 3).join("/");
