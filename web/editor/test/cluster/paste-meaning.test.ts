@@ -68,6 +68,7 @@ const PASTES: { name: string; html: string; expected: Delta; expectedNumbers?: s
     html: "<ol reversed><li>a</li><li value=9>b</li><li>c</li></ol>",
     expected: createLines(["a", LIST_CLAUSE], ["b", LIST_CLAUSE], ["c", LIST_CLAUSE]),
     expectedNumbers: "3.,9.,8.",
+    notice: "does not say how the first list was numbered",
   },
   {
     name: "labels that the browser generates",

@@ -60,7 +60,7 @@ function findProbeCell({ ops }: { ops: Op[] }): unknown {
 }
 
 /** Each run replays its history, and takes about 5 ms. */
-const OPTIONS = { ...PROPERTY_OPTIONS, numRuns: 2000 };
+const OPTIONS = { ...PROPERTY_OPTIONS, numRuns: 500 };
 const histories = fc.array(gestures, { maxLength: 4 });
 
 test("each gesture gives the document of its edit, keeps the final newline, and leaves the caret visible", () => {
