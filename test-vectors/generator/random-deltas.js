@@ -1,7 +1,7 @@
 // Seeded random documents and valid edits, built with quill-delta.
 import Delta from "quill-delta";
 
-const CHARACTERS = ["a", "b", "c", " ", "\t", "é", "你", "\ufeff", "😀", "🐈", "\n", "\n"];
+const CHARACTERS = ["a", "b", "c", " ", "\t", "é", "你", "\ufeff", "😀", "🐈", "\n", "\n", "\ufffc"];
 const INLINE_VALUES = {
   bold: [true],
   italic: [true],
@@ -9,11 +9,18 @@ const INLINE_VALUES = {
   strike: [true],
   script: ["sub", "super"],
   link: ["https://example.com/é", "mailto:a@example.com"],
+  highlight: ["#ffff00"],
+  "bookmark:a": [true],
+  "bookmark:B": [true],
 };
+const OBJECT_VALUES = { ...INLINE_VALUES, ref: ["a", "B"], image: ["data:image/png;base64,AAAA"], width: [1, 100000] };
 const LINE_VALUES = {
   block: ["h1", "h6", "quote", "ordered", "bullet"],
   indent: [1, 2, 8],
   align: ["center", "right", "justify"],
+  list: ["k.1|upperRoman,1,,§ %1"],
+  cell: ["t/0/0", "t/0/1"],
+  "bookmark:a": [true],
 };
 
 export class RandomDeltas {
@@ -78,7 +85,7 @@ export class RandomDeltas {
   }
 
   #createAttributes(character, allowsNull) {
-    const allowedValues = character === "\n" ? LINE_VALUES : INLINE_VALUES;
+    const allowedValues = { "\n": LINE_VALUES, "\ufffc": OBJECT_VALUES }[character] ?? INLINE_VALUES;
     const attributes = {};
     for (let count = this.nextInteger(3); count > 0; count--) {
       const key = this.#pickElement(Object.keys(allowedValues));

@@ -1,5 +1,6 @@
 // Edits of tables. Indexes count displayed rows and columns, and each function but createTable returns a delta of the
 // layout's whole content. None deletes a cell's last newline, or concurrent typing would join the next cell.
+// Submit it with `insertsFirst`, so that text which is typed at the start of the following cell stays there.
 import { type Attributes, Delta, type Op } from "../delta/delta.js";
 import { omitDocumentAttributes } from "../delta/final-newline.js";
 import { LatticeError } from "../errors.js";

@@ -18,11 +18,22 @@ export function recordEdit(
   const isFirstEdit = step.size === 0;
   const addresses = new AddressReader(deletedAddresses);
   let [index, baseIndex, deletedLength] = [edit.index, edit.index, 0];
-  for (const op of getOpsWithDeletesFirst(edit)) {
+  const ops = getOpsWithDeletesFirst(edit);
+  /** The end of the current series of inserts, if that is a cell's newline. */
+  let lastCellOpIndex = -1;
+  for (const [opIndex, op] of ops.entries()) {
     const length = getOpLength(op);
     if (op.insert !== undefined) {
+      if (ops[opIndex - 1]?.insert === undefined) {
+        let lastIndex = opIndex;
+        while (ops[lastIndex + 1]?.insert !== undefined) lastIndex++;
+        if (ops[lastIndex]!.attributes?.cell !== undefined) lastCellOpIndex = lastIndex;
+      }
       const span = { ...createPlainSpan(length), toggles: [step] };
-      list.insertSpan(list.splitAtIndex(index), span);
+      let spanIndex = list.splitAtIndex(index);
+      // The undo of a new cell keeps its newline, which must precede the text that was deleted from the next cell.
+      while (opIndex <= lastCellOpIndex && list.spans[spanIndex - 1]?.deleted) spanIndex--;
+      list.insertSpan(spanIndex, span);
       countSpan(span, 1);
     } else if (op.delete !== undefined) {
       let start = baseIndex;

@@ -4,6 +4,7 @@ import { Edit, type RangeReader } from "../delta/edit.js";
 import { appendFormattedRuns, getRunText } from "../delta/runs.js";
 import type { Address, Source } from "../protocol/declaration-codec.js";
 import type { Span, Step } from "./span.js";
+import { keepCellEnds } from "./table-undo.js";
 
 export interface StepApplication {
   readonly edit: Edit;
@@ -14,7 +15,7 @@ export interface StepApplication {
 
 /** Computes the undo or redo of `step` in O(n), and modifies nothing. `readCopy` reads the local copy. */
 export function computeStepApplication(spans: readonly Span[], step: Step, readCopy: RangeReader): StepApplication {
-  const result = spans.map((span) => ({ ...span }));
+  const result = keepCellEnds(spans, step, readCopy).map((span) => ({ ...span }));
   keepUsedLines(result, step, readCopy);
   const delta = new Delta();
   const sources: Source[][] = [];

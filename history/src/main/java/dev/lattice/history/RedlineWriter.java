@@ -12,11 +12,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Encodes the {@link NetDifference} of two versions as passages with authors, merging neighbours of one type and user. */
 public final class RedlineWriter {
     /** The format that changes a text's meaning, and therefore names the passage's user if several users formatted it. */
     private static final String PRIMARY_FORMAT = "strike";
+
+    /** The attributes that say what an object is. */
+    private static final List<String> OBJECT_KEYS = List.of("ref", "refForm", "footnote", "endnote", "image", "break");
 
     private static final int RUN_COST = 10;
 
@@ -85,11 +89,18 @@ public final class RedlineWriter {
         while (index < laterEnd) {
             int length = Math.min(laterEnd - index, Math.min(earlierCursor.getRunLength(), laterCursor.getRunLength()));
             Attributes change = RestoringEdit.computeChange(earlierCursor.getAttributes(), laterCursor.getAttributes());
-            earlierCursor.skipText(length);
+            boolean replacesObject = !change.isEmpty() && OBJECT_KEYS.stream().anyMatch(change.toMap()::containsKey);
+            earlierCursor.skipText(replacesObject ? 0 : length);
             for (Span span : laterSpans.readSpans(length)) {
                 List<Span> alignedSpans = earlierSpans.readSpans(span.length());
                 if (change.isEmpty()) {
                     writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, Map.of(), laterCursor, span.length());
+                } else if (replacesObject) {
+                    writeReplacedObjects(
+                            span,
+                            earlierStart + index - laterStart,
+                            index,
+                            change.toMap().keySet());
                 } else {
                     writeFormattedText(
                             span,
@@ -100,6 +111,31 @@ public final class RedlineWriter {
                 }
                 index += span.length();
             }
+        }
+    }
+
+    /** Another image or another target is other content, although its character is the same. */
+    private void writeReplacedObjects(Span span, int earlierIndex, int index, Set<String> keys) {
+        AuthorIndex.SpanVisitor writeDeleted =
+                (user, length) -> writeText(Passage.Type.DELETED, user, Map.of(), earlierCursor, length);
+        AuthorIndex.SpanVisitor writeInserted =
+                (user, length) -> writeText(Passage.Type.INSERTED, user, Map.of(), laterCursor, length);
+        int changer = OBJECT_KEYS.stream()
+                .filter(keys::contains)
+                .flatMap(key -> Stream.ofNullable(FormatChange.find(span.formats(), key)))
+                .map(FormatChange::author)
+                .findFirst()
+                .orElse(authors.findRestorer(span));
+        if (changer != ChangeList.NO_AUTHOR) {
+            writeDeleted.visitSpan(changer, span.length());
+            writeInserted.visitSpan(changer, span.length());
+            return;
+        }
+        deleters.visitAuthors(earlierIndex, earlierIndex + span.length(), writeDeleted);
+        if (span.writer() == ChangeList.NO_AUTHOR) {
+            deleters.visitAuthors(earlierIndex, earlierIndex + span.length(), writeInserted);
+        } else {
+            inserters.visitAuthors(index, index + span.length(), writeInserted);
         }
     }
 

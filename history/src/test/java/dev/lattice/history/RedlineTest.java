@@ -38,6 +38,32 @@ class RedlineTest {
     }
 
     @Test
+    void showsAnObjectWithAnotherTargetAsReplaced() {
+        Delta reference = Delta.insertAt(4, "\uFFFC", Attributes.of("ref", "fees"));
+        Delta replacement = Delta.builder()
+                .retain(4)
+                .insert("\uFFFC", Attributes.of("ref", "term"))
+                .delete(1)
+                .build();
+
+        assertThat(new Draft("See .¶")
+                        .applyEdit("a", reference)
+                        .formatRange("b", 4, 1, "ref", "term")
+                        .formatRedline(2))
+                .isEqualTo("See [-\uFFFC-]b[+\uFFFC+]b.¶");
+        assertThat(new Draft("See .¶")
+                        .applyEdit("a", reference)
+                        .applyEdit("b", replacement)
+                        .formatRedline(2))
+                .isEqualTo("See [-\uFFFC-]b[+\uFFFC+]b.¶");
+        assertThat(new Draft("See .¶")
+                        .applyEdit("a", reference)
+                        .formatRange("b", 4, 1, "bold", true)
+                        .formatRedline(2))
+                .isEqualTo("See [~\uFFFC~]b.¶");
+    }
+
+    @Test
     void comparesTextAcrossChunks() {
         // Each chunk of 2^15 characters would end within a surrogate pair or a word.
         String start = "x" + "😀".repeat(32_766) + " ";

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.protocol.history.Passage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,6 +85,45 @@ class RestoringEditTest {
                 assertThat(draft.formatRedline(seq))
                         .as("a change without a user")
                         .doesNotContainPattern("](?!a[01]|b|c)");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void restoresTablesAndObjectsAfterRandomEdits(long seed) {
+        var random = new SplittableRandom(seed);
+        for (int round = 0; round < 100; round++) {
+            var draft = new Draft("a b¶");
+            List<Delta> versions = new ArrayList<>(List.of(draft.content.toDelta()));
+            for (int step = 0; step < 30; step++) {
+                int index = random.nextInt(draft.content.getLength());
+                int length = Math.min(random.nextInt(3), draft.content.getLength() - 1 - index);
+                int seq = random.nextInt(versions.size()) + 1;
+                String id = "i" + random.nextInt(3);
+                DeltaBuilder edit = Delta.builder().retain(index);
+                switch (random.nextInt(5)) {
+                    case 0 -> edit.insert("\uFFFC", Attributes.of(random.nextBoolean() ? "ref" : "footnote", id));
+                    case 1 -> edit.insert("\n", Attributes.of("cell", "t/" + id + "/" + random.nextInt(2)));
+                    case 2 -> edit.retain(1, Attributes.of("bookmark:" + id, true));
+                    default -> edit.insert(random.nextBoolean() ? "a" : " ");
+                }
+                if (random.nextInt(6) == 0) {
+                    assertThat(draft.restoreVersion("b", seq).content.toDelta()).isEqualTo(versions.get(seq - 1));
+                } else {
+                    draft.applyEdit(
+                            "a" + step % 2, edit.delete(Math.max(0, length - 1)).build());
+                }
+                versions.add(draft.content.toDelta());
+                assertThat(draft.formatRedline(seq))
+                        .as("a change without a user")
+                        .doesNotContainPattern("](?!a[01]|b|creator)");
+                DeltaBuilder later = Delta.builder();
+                draft.readPassages(seq).stream()
+                        .filter(passage -> passage.type() != Passage.Type.DELETED)
+                        .flatMap(passage -> passage.content().getComponents().stream())
+                        .forEach(run -> later.insert(run.text(), run.attributes()));
+                assertThat(later.build()).isEqualTo(draft.content.toDelta());
             }
         }
     }

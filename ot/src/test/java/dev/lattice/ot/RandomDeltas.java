@@ -5,17 +5,28 @@ import java.util.SplittableRandom;
 
 /** Seeded random documents and valid edits. */
 final class RandomDeltas {
-    private static final List<String> CHARACTERS = List.of("a", "b", "c", " ", "é", "你", "😀", "\n");
+    private static final List<String> CHARACTERS = List.of("a", "b", "c", " ", "é", "你", "😀", "\n", "\uFFFC");
     private static final List<Attributes> INLINE_FORMATS = List.of(
             Attributes.of("bold", true),
             Attributes.of("script", "sub"),
             Attributes.of("script", "super").with("bold", true),
             Attributes.of("link", "https://example.com/a"),
-            Attributes.of("link", "https://example.com/b"));
+            Attributes.of("link", "https://example.com/b"),
+            Attributes.of("bookmark:a", true).with("highlight", "#ffff00"),
+            Attributes.of("bookmark:b", true));
+    private static final List<Attributes> OBJECT_FORMATS = List.of(
+            Attributes.of("ref", "a"),
+            Attributes.of("image", "data:image/png;base64,AAAA").with("bold", true));
     private static final List<Attributes> LINE_FORMATS = List.of(
-            Attributes.of("block", "h1"), Attributes.of("block", "bullet").with("indent", 2));
-    private static final List<Attributes> REMOVALS =
-            List.of(Attributes.of("bold", null), Attributes.of("link", null), Attributes.of("block", null));
+            Attributes.of("block", "h1"),
+            Attributes.of("block", "bullet").with("indent", 2),
+            Attributes.of("cell", "t/0/0").with("bookmark:a", true),
+            Attributes.of("cell", "t/0/1").with("removed", "row"));
+    private static final List<Attributes> REMOVALS = List.of(
+            Attributes.of("bold", null),
+            Attributes.of("link", null),
+            Attributes.of("block", null),
+            Attributes.of("bookmark:a", null).with("ref", null));
 
     private final SplittableRandom random;
 
@@ -68,7 +79,11 @@ final class RandomDeltas {
     private void appendInserts(DeltaBuilder builder, int count) {
         for (int index = 0; index < count; index++) {
             String character = pickElement(CHARACTERS);
-            List<Attributes> formats = character.equals("\n") ? LINE_FORMATS : INLINE_FORMATS;
+            List<Attributes> formats = switch (character) {
+                case "\n" -> LINE_FORMATS;
+                case "\uFFFC" -> OBJECT_FORMATS;
+                default -> INLINE_FORMATS;
+            };
             builder.insert(character, random.nextInt(8) == 0 ? pickElement(formats) : Attributes.NONE);
         }
     }

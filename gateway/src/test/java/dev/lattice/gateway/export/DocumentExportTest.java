@@ -85,6 +85,51 @@ class DocumentExportTest {
     }
 
     @Test
+    void rendersListsReferencesTablesNotesAndImages() {
+        Attributes article = CLAUSE.with("list", "k|upperRoman,4,,<Article> %1");
+        Delta content = Delta.builder()
+                .insert("as is", Attributes.of("caps", true).with("bookmark:a", true))
+                .insert("\uFFFC", Attributes.of("footnote", "n"))
+                .insert("\n", article)
+                .insert("\uFFFC", Attributes.of("ref", "a"))
+                .insert("\n", Attributes.of("cell", "t/0/0"))
+                .insert("\n", Attributes.of("cell", "t/0/1").with("merged", "left"))
+                .insert("\uFFFC", Attributes.of("ref", "gone"))
+                .insert("\n", Attributes.of("cell", "t/0/2"))
+                .insert("\n", Attributes.of("cell", "t/1/0").with("removed", "row"))
+                .insert("Net", Attributes.of("highlight", "#ffff00"))
+                .insert("\n", Attributes.of("note", "n"))
+                .insert(
+                        "\uFFFC",
+                        Attributes.of("image", "data:image/png;base64,AAAA")
+                                .with("alt", "\"Seal\"")
+                                .with("width", 150))
+                .insert("\n", Attributes.of("template", "AAAA"))
+                .build();
+
+        assertThat(renderFile(ExportFormat.TEXT, content)).isEqualTo("""
+                <Article> IV AS IS[1]
+                <Article> IV\t\t[Reference not found]
+                [image: "Seal"]
+                [1] Net
+                """);
+        assertThat(renderFile(ExportFormat.HTML, content))
+                .containsSubsequence(
+                        "data-clause-number>&lt;Article&gt; IV ",
+                        "text-transform:uppercase",
+                        "<a href=\"#note-n\">1</a>",
+                        "<td colspan=\"2\"",
+                        ">&lt;Article&gt; IV</span>",
+                        "[Reference not found]",
+                        "</tr></table>",
+                        "<img src=\"data:image/png;base64,AAAA\" alt=\"&quot;Seal&quot;\" width=\"10\">",
+                        "<aside id=\"note-n\"",
+                        "<mark style=\"background-color:#ffff00\">Net</mark>")
+                .containsOnlyOnce("<tr>")
+                .doesNotContain("<Article>", "\uFFFC", "template");
+    }
+
+    @Test
     void softBreakStaysWithinItsClause() {
         Delta content = Delta.builder()
                 .insert("Acme\u2028Paris\u2028")

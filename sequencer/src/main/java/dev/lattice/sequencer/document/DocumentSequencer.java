@@ -290,7 +290,9 @@ final class DocumentSequencer {
                 recentEntries,
                 Objects.requireNonNull(content),
                 timeMillis,
-                Feature.getMaxSchemaVersion(clusterLevel.getLevel()));
+                Math.max(
+                        Feature.getMaxSchemaVersion(clusterLevel.getLevel()),
+                        log.getCommittedHead().schemaVersion()));
         String user = submission.client().user();
         EditPreparation.Result result = preparation.prepareEdit(
                 settings.maxInlineCost(),
