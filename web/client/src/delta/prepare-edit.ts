@@ -79,7 +79,10 @@ function validateAttributes(attributes: Attributes, text: string, position: numb
   for (const [key, value] of entries) {
     const scope = schema.getAttributeScope(key);
     if (scope === undefined || !((value === null && allowsNull) || schema.isValidAttribute(key, value))) {
-      const printedValue = String(JSON.stringify(value)).slice(0, MAX_PRINTED_VALUE_LENGTH);
+      const printedValue = ((JSON.stringify(value) as string | undefined) ?? "undefined").slice(
+        0,
+        MAX_PRINTED_VALUE_LENGTH,
+      );
       throw new LatticeError(
         "schema_violation",
         `The attribute ${key}=${printedValue} at index ${position} is not in the schema`,

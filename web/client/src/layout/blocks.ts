@@ -134,7 +134,8 @@ export function buildBlocks(lines: readonly Line[]): Block[] {
     }
     const columnWidths = columns.map(
       (_, index) =>
-        (grid.find((cells) => cells[index]?.attributes.cellWidth)?.[index]!.attributes.cellWidth as number) ?? null,
+        (grid.find((cells) => cells[index]?.attributes.cellWidth)?.[index]!.attributes.cellWidth as
+          number | undefined) ?? null,
     );
     return { path, firstLine, endLine, columnIds: columns.map(({ id }) => id), columnWidths, rows };
   }

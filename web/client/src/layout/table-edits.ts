@@ -224,7 +224,10 @@ class CellEditor extends EditBuilder {
   /** Without a `successor` that takes over the text, the notes of the text are cleared too. */
   removeCell(cell: Cell, kind: "row" | "column", successor: Cell | undefined): void {
     this.clearCell(cell, { removed: kind });
-    if (successor) return this.appendCopies(successor, this.hasText(cell) ? [cell] : []);
+    if (successor) {
+      this.appendCopies(successor, this.hasText(cell) ? [cell] : []);
+      return;
+    }
     for (let index = cell.firstLine; index < cell.endLine; index++) {
       this.#removedLines.add(index);
       for (const run of this.#layout.lines[index]!.runs) this.#removedNoteIds.add(getNoteId(run.attributes));
@@ -241,13 +244,16 @@ class CellEditor extends EditBuilder {
         const nestedPath = (attributes.cell as string).slice(source.path.length);
         const entries = Object.entries(omitDocumentAttributes(attributes) ?? {});
         const format = Object.fromEntries(entries.filter(([key]) => nestedPath !== "" || !CELL_KEYS.includes(key)));
-        return { runs, attributes: { ...own, ...format, cell: target.path + nestedPath } as Attributes };
+        return { runs, attributes: { ...own, ...format, cell: target.path + nestedPath } };
       }),
     );
     const last = copies.at(-1);
     const replacesLine = hasLine && last?.attributes.cell === target.path && !this.hasText(target);
     const ops = copies.flatMap(({ runs, attributes }) => [...runs, { insert: "\n", attributes }]);
-    if (!replacesLine) return this.insertLines(target.endLine, ops);
+    if (!replacesLine) {
+      this.insertLines(target.endLine, ops);
+      return;
+    }
     this.insertLines(target.endLine - 1, ops.slice(0, -1));
     const oldFormat = omitDocumentAttributes(lines[target.endLine - 1]!.attributes);
     this.formatCell(target, Delta.AttributeMap.diff(oldFormat, last.attributes) ?? {});

@@ -105,6 +105,7 @@ it("displays all text of any content once, in order, in full grids", () => {
 
 it("displays the random cases that the server runs", async () => {
   const samples = fc
+    // eslint-disable-next-line @typescript-eslint/no-deprecated -- `sample` takes no plugins
     .sample(content, { seed: 2, numRuns: Number(process.env.LAYOUT_CASE_COUNT ?? 100), unbiased: true })
     .map((ops, index) => JSON.stringify({ name: `case ${index}`, ops, blocks: renderBlocks(ops) }));
   await expect(`[\n${samples.join(",\n")}\n]\n`).toMatchFileSnapshot(`${VECTORS}/layout-random.json`);
