@@ -153,7 +153,7 @@ it.each(Array.from({ length: Number(process.env.TABLE_SEED_COUNT ?? 8) }, (_, in
     for (let step = 0; step < 150; step++) {
       const document = documents[draw(documents.length)]!;
       const [layout, table] = readLayout(document);
-      if (table === undefined) break;
+      if ((table as Table | undefined) === undefined) break;
       const [row, column] = [draw(table.rows.length), draw(table.columnIds.length)];
       const cell = table.rows[row]!.cells[column]!;
       const wordsBefore = listWords(document);
