@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link DocumentSequencer} in the cache, with its timers: the checksum after a pause, trimming, and idle eviction. */
 final class ActiveDocument implements DocumentLog.Listener {
     /** In time for the one heartbeat that a gateway sends 500 ms after a document's last entry. */
-    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
     /** Deltas stay available for transformation for one to two intervals. */
     private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -51,7 +51,7 @@ final class ActiveDocument implements DocumentLog.Listener {
                 this::updateHeapBytes);
         lastCommitAtNanos = loop.getNanoTime();
         seqAtLastLoadSample = log.getAssignedSeq();
-        trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);
+        trimTimer = cache.timers.schedule(TRIM_INTERVAL_NANOS, this::trimState);
     }
 
     void startLoading(@Nullable DocumentVersion base) {
@@ -64,7 +64,7 @@ final class ActiveDocument implements DocumentLog.Listener {
         recentlyUsed = true;
         lastCommitAtNanos = loop.getNanoTime();
         if (checksumTimer == null) {
-            checksumTimer = loop.schedule(CHECKSUM_DELAY_NANOS, this::checkForPause);
+            checksumTimer = cache.timers.schedule(CHECKSUM_DELAY_NANOS, this::checkForPause);
         }
     }
 
@@ -102,7 +102,7 @@ final class ActiveDocument implements DocumentLog.Listener {
         checksumTimer = null;
         long remainingNanos = lastCommitAtNanos + CHECKSUM_DELAY_NANOS - loop.getNanoTime();
         if (remainingNanos > 0) {
-            checksumTimer = loop.schedule(remainingNanos, this::checkForPause);
+            checksumTimer = cache.timers.schedule(remainingNanos, this::checkForPause);
         } else if (log.getUncommittedCount() == 0) {
             announceChecksum();
         }
@@ -121,7 +121,7 @@ final class ActiveDocument implements DocumentLog.Listener {
         if (nowNanos - lastCommitAtNanos >= TimeUnit.MILLISECONDS.toNanos(settings.idleTimeoutMillis()) && tryEvict()) {
             return;
         }
-        trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);
+        trimTimer = cache.timers.schedule(TRIM_INTERVAL_NANOS, this::trimState);
         sequencer.removeOldState(
                 Math.min(seqAtLastTrim, log.getCommittedSeq() - MIN_RECENT_ENTRY_COUNT),
                 nowNanos - 2 * TRIM_INTERVAL_NANOS);

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.runtime.CoarseTimers;
 import dev.lattice.ot.Document;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
@@ -29,8 +30,10 @@ public final class ActiveDocuments {
     private static final int MAX_EVICTION_STEPS = 512;
 
     private static final long EVICTION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     final ClusterLevel clusterLevel;
+    final CoarseTimers timers;
     private final EventLoop loop;
     private final SequencerSettings settings;
     private final ByteBudget waitingBytes;
@@ -43,6 +46,7 @@ public final class ActiveDocuments {
             EventLoop loop, SequencerSettings settings, ClusterLevel clusterLevel, MeterRegistry registry) {
         this.clusterLevel = clusterLevel;
         this.loop = loop;
+        this.timers = new CoarseTimers(loop, TIMER_RESOLUTION_NANOS);
         this.settings = settings;
         this.waitingBytes = new ByteBudget(settings.maxWaitingBytes());
         this.loopShares = new LoopShares(loop);
