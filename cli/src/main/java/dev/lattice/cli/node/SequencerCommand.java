@@ -1,5 +1,6 @@
 package dev.lattice.cli.node;
 
+import dev.lattice.runtime.WakeupBudget;
 import dev.lattice.cli.warmup.JitWarmup;
 import dev.lattice.cli.warmup.OutageDetector;
 import dev.lattice.coordination.zookeeper.Ensemble;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Option;
 public final class SequencerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerCommand.class);
     private static final int STOP_TIMEOUT_SECONDS = 15;
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int WARMUP_SEQUENCER_COUNT = 3;
 
     @Mixin
@@ -124,6 +126,8 @@ public final class SequencerCommand implements Callable<Integer> {
                 disk.revocationFiles,
                 SequencerSettings.DEFAULT.withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)));
         network.bind(options.bindHost, port);
+        var wakeups = new WakeupBudget(POLL_INTERVAL_NANOS);
+        loop.setPollInterval(() -> wakeups.chargePoll(loop.getNanoTime()));
         loop.execute(node::start);
         process.runUntilSignal(() -> loop.callAndWait(node::findUnreadyReason), () -> {
             var stopped = new CountDownLatch(1);
