@@ -254,7 +254,7 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** The checksum of the content at a committed {@code seq}, sent when editing has paused for 500 ms. */
+    /** The checksum of the content at a committed {@code seq}, sent when editing has paused. */
     record Checksum(int subscriptionId, long seq, int checksum) implements SubscriptionMessage {
         public static final int TYPE = 6;
 

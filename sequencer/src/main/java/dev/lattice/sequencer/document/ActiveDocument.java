@@ -11,8 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link DocumentSequencer} in the cache, with its timers: the checksum after a pause, trimming, and idle eviction. */
 final class ActiveDocument implements DocumentLog.Listener {
-    /** In time for the one heartbeat that a gateway sends 500 ms after a document's last entry. */
-    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+    /** In time for the heartbeat that a gateway sends 500 ms after a busy document's last entry. */
+    private static final long BUSY_CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
+    /** In time for any other heartbeat that is due within 4 s. Most pauses between keystrokes are shorter. */
+    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_950);
+
+    /** A gateway takes a document for busy after 50 writes without a pause of 500 ms. */
+    private static final int BUSY_COMMIT_COUNT = 25;
+
+    private static final long BUSY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     /** Deltas stay available for transformation for one to two intervals. */
     private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -31,6 +39,7 @@ final class ActiveDocument implements DocumentLog.Listener {
     private EventLoop.Timer trimTimer;
     private EventLoop.@Nullable Timer checksumTimer;
     private long lastCommitAtNanos;
+    private int commitCountSincePause;
     private long seqAtLastTrim;
     private long seqAtLastLoadSample;
     private long heapBytes;
@@ -62,9 +71,17 @@ final class ActiveDocument implements DocumentLog.Listener {
     @Override
     public void onCommitted() {
         recentlyUsed = true;
-        lastCommitAtNanos = loop.getNanoTime();
+        long nowNanos = loop.getNanoTime();
+        commitCountSincePause = nowNanos - lastCommitAtNanos < BUSY_PAUSE_NANOS
+                ? Math.min(commitCountSincePause, BUSY_COMMIT_COUNT) + 1
+                : 1;
+        lastCommitAtNanos = nowNanos;
+        if (checksumTimer != null && commitCountSincePause == BUSY_COMMIT_COUNT) {
+            checksumTimer.cancel();
+            checksumTimer = null;
+        }
         if (checksumTimer == null) {
-            checksumTimer = cache.timers.schedule(CHECKSUM_DELAY_NANOS, this::checkForPause);
+            checksumTimer = cache.timers.schedule(getChecksumDelayNanos(), this::checkForPause);
         }
     }
 
@@ -98,9 +115,13 @@ final class ActiveDocument implements DocumentLog.Listener {
         return editCount;
     }
 
+    private long getChecksumDelayNanos() {
+        return commitCountSincePause >= BUSY_COMMIT_COUNT ? BUSY_CHECKSUM_DELAY_NANOS : CHECKSUM_DELAY_NANOS;
+    }
+
     private void checkForPause() {
         checksumTimer = null;
-        long remainingNanos = lastCommitAtNanos + CHECKSUM_DELAY_NANOS - loop.getNanoTime();
+        long remainingNanos = lastCommitAtNanos + getChecksumDelayNanos() - loop.getNanoTime();
         if (remainingNanos > 0) {
             checksumTimer = cache.timers.schedule(remainingNanos, this::checkForPause);
         } else if (log.getUncommittedCount() == 0) {
