@@ -161,7 +161,12 @@ final class DocumentSequencer {
         if (!paused) {
             recentEntries.dropEntriesThrough(seq);
             clients.removeUnusedState(log, recentEntries, cutoffNanos);
-            addRecentVersion(Objects.requireNonNull(content));
+            // A version costs the copy of each edited leaf, which only a document with conflict checks repays.
+            if (log.getCommittedHead().conflicts().reportedSeq() > 0) {
+                addRecentVersion(Objects.requireNonNull(content));
+            } else {
+                recentVersions.clear();
+            }
         }
     }
 
