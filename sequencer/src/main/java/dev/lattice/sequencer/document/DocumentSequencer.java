@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import java.util.concurrent.TimeUnit;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Puts the edits of one active document in order: deduplicates each, transforms it, validates it and appends it.
  *
  * <p>Submissions are taken one at a time. The queue is <em>paused</em> while the content loads, while a costly edit is
- * prepared on another thread, and briefly after {@code maxInlineCost} of work, so that other documents get their turn. A
+ * prepared on another thread, and briefly after a <em>slice</em> of 2 ms or of {@code maxInlineCost}, so that other documents get their turn. A
  * client whose row is being read, or whose late edit is being rebased, waits by itself.
  */
 final class DocumentSequencer {
@@ -41,6 +42,7 @@ final class DocumentSequencer {
     private static final long MAX_BACKGROUND_COST = 100_000_000;
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int MAX_RECENT_VERSION_COUNT = 4;
     private static final int REFUSAL_COST = 16;
     private static final int MIN_LOGGED_REWRITTEN_BYTES = 4096;
@@ -63,7 +65,11 @@ final class DocumentSequencer {
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
+
+    /** Leaves out transformations, whose estimate grows with a client's lag although their time hardly does. */
     private long costSinceYield;
+
+    private long nanosSinceYield;
 
     /** The latest restore that this object has appended, or 0. An edit that precedes earlier ones is too far behind. */
     private long lastRestoreSeq;
@@ -125,11 +131,14 @@ final class DocumentSequencer {
     }
 
     void submitEdit(Submission submission) {
-        if (!queue.tryAdd(submission)) {
+        if (!queue.tryAdmit(submission)) {
             submission.listener().onFailure(Failures.createOverloaded("too many edits are waiting"));
-            return;
+        } else if (draining || !canSequence() || queue.hasOtherSubmission()) {
+            queue.addSubmission(submission);
+            drainQueue();
+        } else {
+            sequenceFrom(submission);
         }
-        drainQueue();
     }
 
     /** Fails the queued submissions. Those that wait for a background task fail when it returns. */
@@ -184,35 +193,48 @@ final class DocumentSequencer {
     private void resumeQueue() {
         paused = false;
         costSinceYield = 0;
+        nanosSinceYield = 0;
         drainQueue();
     }
 
     void drainQueue() {
-        if (draining) {
-            return;
+        if (!draining && canSequence()) {
+            sequenceFrom(queue.pollSubmission());
         }
+    }
+
+    private boolean canSequence() {
+        return !paused && !log.areEditsHeld();
+    }
+
+    /** Takes {@code first} and then the queued submissions, until none is left, the queue pauses or the slice ends. */
+    private void sequenceFrom(@Nullable Submission first) {
         draining = true;
-        while (!paused && !log.areEditsHeld()) {
-            if (costSinceYield > settings.maxInlineCost()) {
+        long startNanos = loop.getNanoTime();
+        for (Submission submission = first; submission != null; ) {
+            takeSubmission(submission);
+            long nowNanos = loop.getNanoTime();
+            nanosSinceYield += nowNanos - startNanos;
+            startNanos = nowNanos;
+            if (!paused && (nanosSinceYield > SLICE_NANOS || costSinceYield > settings.maxInlineCost())) {
                 paused = true;
                 loop.schedule(EventLoop.YIELD_NANOS, this::resumeQueue);
-                break;
             }
-            Submission submission = queue.pollSubmission();
-            if (submission == null) {
-                break;
-            }
-            costSinceYield += REFUSAL_COST;
-            ClientState client = clients.getClient(submission.client());
-            if (client == null) {
-                loadClient(submission);
-            } else if (client.record == null || client.isRebasing) {
-                client.waitingSubmissions.add(submission);
-            } else {
-                sequenceEdit(submission, client, client.record);
-            }
+            submission = canSequence() && !queue.isIdle() ? queue.pollSubmission() : null;
         }
         draining = false;
+    }
+
+    private void takeSubmission(Submission submission) {
+        costSinceYield += REFUSAL_COST;
+        ClientState client = clients.getClient(submission.client());
+        if (client == null) {
+            loadClient(submission);
+        } else if (client.record == null || client.isRebasing) {
+            client.waitingSubmissions.add(submission);
+        } else {
+            sequenceEdit(submission, client, client.record);
+        }
     }
 
     private void loadClient(Submission submission) {

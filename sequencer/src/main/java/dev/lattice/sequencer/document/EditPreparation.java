@@ -85,8 +85,7 @@ record EditPreparation(
             Delta edit = Edits.decodeEdit(submission.delta());
             Schema.validateVersion(edit.getSchemaVersion(), maxSchemaVersion);
             long sizeCost = estimateSizeCost(edit);
-            long transformCost = estimateTransformCost(edit);
-            if (sizeCost + transformCost > maxCost) {
+            if (sizeCost + estimateTransformCost(edit) > maxCost) {
                 return new TooCostly();
             }
             long applyCost = sizeCost + estimateRunCost(edit);
@@ -95,7 +94,7 @@ record EditPreparation(
                 return new TooCostly();
             }
             onApply.accept(applyCost);
-            return transformAndApply(edit, applyCost + transformCost);
+            return transformAndApply(edit, applyCost);
         } catch (InvalidDeltaException exception) {
             return new Invalid(Edits.createRejection(exception));
         } catch (MalformedDataException exception) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The submissions that wait for one document. Each counts toward the document's and the node's limits from {@link
- * #tryAdd} until {@link #releaseSubmission}, also while it is outside the queue to wait for a read. A large one counts
+ * #tryAdmit} until {@link #releaseSubmission}, also while it is outside the queue to wait for a read. A large one counts
  * toward its user's share instead of the node's limit, so that pastes cannot shut out keystrokes.
  */
 final class SubmissionQueue {
@@ -32,8 +32,14 @@ final class SubmissionQueue {
         this.maxCount = settings.maxWaitingEdits();
     }
 
-    boolean tryAdd(Submission submission) {
-        return tryAdmit(submission) && submissions.add(submission);
+    /** Appends an admitted submission. */
+    void addSubmission(Submission submission) {
+        submissions.add(submission);
+    }
+
+    /** Returns whether more than one submission is admitted. */
+    boolean hasOtherSubmission() {
+        return admittedCount > 1;
     }
 
     /** Starts the accounting of {@code submission}, which then counts as polled. */
