@@ -257,7 +257,10 @@ final class ParticipantList {
     }
 
     private void advanceListedSelections() {
-        streamListedMembers().forEach(this::advanceSelection);
+        int count = 0;
+        for (var iterator = members.values().iterator(); count++ < MAX_LISTED_COUNT && iterator.hasNext(); ) {
+            advanceSelection(iterator.next());
+        }
         advancedSeq = getSeq();
     }
 
