@@ -97,9 +97,8 @@ public final class DocumentApplier implements EntryApplier {
 
     @Override
     public List<byte[]> listChangedPartitions(int shard, LogEntry entry) {
-        LogRecord record = LogRecord.decode(entry.payload());
-        byte[] prefix = getPartitionPrefix(new DocumentKeys(shard, record.documentId()).createMetadataKey());
-        return record instanceof LogRecord.Edit
+        byte[] prefix = DocumentKeys.createPrefix(shard, LogRecord.readDocumentId(entry.payload()));
+        return LogRecord.isEdit(entry.payload())
                 ? List.of(prefix)
                 : List.of(prefix, getPartitionPrefix(EntryApplier.createKeyPrefix(shard)));
     }

@@ -32,12 +32,16 @@ final class DocumentKeys {
     private final byte[] prefix;
 
     DocumentKeys(int shard, String documentId) {
-        // IDs contain no zero byte, so no document's prefix is a prefix of another's.
-        prefix = new ByteWriter()
-                .writeRaw(EntryApplier.createKeyPrefix(shard))
-                .writeRaw(documentId.getBytes(StandardCharsets.UTF_8))
-                .writeByte(0)
-                .toByteArray();
+        prefix = createPrefix(shard, new ByteReader(documentId.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** IDs contain no zero byte, so no document's prefix is a prefix of another's. */
+    static byte[] createPrefix(int shard, ByteReader documentId) {
+        byte[] shardPrefix = EntryApplier.createKeyPrefix(shard);
+        int idBytes = documentId.getRemainingBytes();
+        byte[] documentPrefix = Arrays.copyOf(shardPrefix, shardPrefix.length + idBytes + 1);
+        System.arraycopy(documentId.getBuffer(), documentId.getPosition(), documentPrefix, shardPrefix.length, idBytes);
+        return documentPrefix;
     }
 
     /** Returns the number at the end of a history, name, snapshot or held record key. */

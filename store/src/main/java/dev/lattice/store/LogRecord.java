@@ -40,6 +40,18 @@ public sealed interface LogRecord {
         }
     }
 
+    /** Returns a reader of the document ID's UTF-8 in {@code payload}, without decoding the record. */
+    static ByteReader readDocumentId(byte[] payload) {
+        var reader = new ByteReader(payload);
+        reader.skipBytes(2);
+        return reader.readDelimited();
+    }
+
+    /** Returns whether {@code payload}, which names a document, has the kind of an {@link Edit}. */
+    static boolean isEdit(byte[] payload) {
+        return payload[1] == Edit.KIND || payload[1] == Edit.DECLARED_KIND;
+    }
+
     private static LogRecord readFields(int kind, String documentId, ByteReader reader) {
         return switch (kind) {
             case Creation.KIND ->
