@@ -1,5 +1,7 @@
 package dev.lattice.sequencer.shard;
 
+import java.nio.ByteBuffer;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.log.LogEntry;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueStore;
@@ -131,29 +133,28 @@ final class StandbyDocuments {
 
     /** Runs off the event loop. */
     private void refreshShard(Backlog backlog, Map<String, Standby> refreshed, long nowNanos) {
-        Map<String, List<LogRecord>> recordsByDocument = new HashMap<>();
-        Map<String, List<LogRecord.Edit>> newEditsByDocument = new LinkedHashMap<>();
-        for (LogEntry entry : backlog.entries()) {
-            LogRecord record = LogRecord.decode(entry.payload());
-            recordsByDocument
-                    .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
-                    .add(record);
-            if (entry.index() > backlog.previousCommitIndex() && record instanceof LogRecord.Edit edit) {
-                newEditsByDocument
-                        .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
-                        .add(edit);
+        Map<ByteBuffer, List<LogEntry>> entriesByDocument = new LinkedHashMap<>();
+        for (ByteBuffer documentId : listBusyDocuments(backlog)) {
+            entriesByDocument.put(documentId, new ArrayList<>());
+        }
+        for (LogEntry entry : entriesByDocument.isEmpty() ? List.<LogEntry>of() : backlog.entries()) {
+            List<LogEntry> entries = entriesByDocument.get(wrapDocumentId(entry));
+            if (entries != null) {
+                entries.add(entry);
             }
         }
-        recordsByDocument.forEach((documentId, records) -> {
-            List<LogRecord.Edit> edits = newEditsByDocument.getOrDefault(documentId, List.of());
-            if (edits.size() < minEditCount || (!refreshed.containsKey(documentId) && isFull(refreshed))) {
+        entriesByDocument.values().forEach(entries -> {
+            List<LogRecord> records =
+                    entries.stream().map(entry -> LogRecord.decode(entry.payload())).toList();
+            String documentId = records.get(0).documentId();
+            if (!refreshed.containsKey(documentId) && isFull(refreshed)) {
                 return;
             }
-            long seq = edits.get(edits.size() - 1).seq();
             try (KeyValueStore.Snapshot snapshot = node.store.openSnapshot()) {
                 var reader = new DocumentReader(snapshot, backlog.shard(), documentId, records);
                 DocumentHead head = reader.readHead();
                 if (!head.deleted() && !head.stopped()) {
+                    long seq = head.seq();
                     DocumentVersion base =
                             getValidVersion(refreshed.get(documentId), backlog.resetCount(), head.nonce(), seq);
                     var version = new DocumentVersion(seq, reader.readContent(seq, base));
@@ -163,6 +164,22 @@ final class StandbyDocuments {
                 }
             }
         });
+    }
+
+    private List<ByteBuffer> listBusyDocuments(Backlog backlog) {
+        Map<ByteBuffer, Integer> editCounts = new LinkedHashMap<>();
+        for (LogEntry entry : backlog.entries()) {
+            if (entry.index() > backlog.previousCommitIndex() && LogRecord.isEdit(entry.payload())) {
+                editCounts.merge(wrapDocumentId(entry), 1, Integer::sum);
+            }
+        }
+        editCounts.values().removeIf(editCount -> editCount < minEditCount);
+        return List.copyOf(editCounts.keySet());
+    }
+
+    private static ByteBuffer wrapDocumentId(LogEntry entry) {
+        ByteReader reader = LogRecord.readDocumentId(entry.payload());
+        return ByteBuffer.wrap(reader.getBuffer(), reader.getPosition(), reader.getRemainingBytes());
     }
 
     private boolean isFull(Map<String, Standby> refreshed) {
