@@ -1,7 +1,7 @@
 package dev.lattice.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.lattice.protocol.Entry;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies one sequence of edits to a document. Two users may choose the same {@code clientId}. */
 public record ClientKey(String user, String clientId) {

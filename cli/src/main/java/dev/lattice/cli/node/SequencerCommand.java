@@ -1,6 +1,5 @@
 package dev.lattice.cli.node;
 
-import dev.lattice.runtime.WakeupBudget;
 import dev.lattice.cli.warmup.JitWarmup;
 import dev.lattice.cli.warmup.OutageDetector;
 import dev.lattice.coordination.zookeeper.Ensemble;
@@ -8,6 +7,7 @@ import dev.lattice.coordination.zookeeper.ZooKeeperMetadataStore;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.LogSettings;
+import dev.lattice.runtime.WakeupBudget;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;

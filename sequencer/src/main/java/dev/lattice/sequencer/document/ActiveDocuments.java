@@ -1,8 +1,8 @@
 package dev.lattice.sequencer.document;
 
-import dev.lattice.runtime.CoarseTimers;
 import dev.lattice.ot.Document;
 import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.runtime.CoarseTimers;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;

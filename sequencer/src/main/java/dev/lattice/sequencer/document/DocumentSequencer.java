@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.document;
 
-import java.util.concurrent.TimeUnit;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

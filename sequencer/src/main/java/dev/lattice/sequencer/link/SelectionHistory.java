@@ -1,15 +1,13 @@
 package dev.lattice.sequencer.link;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.Objects;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * How a document's latest entries move selections, by the rules under "Presence" in docs/protocol.md. A selection follows

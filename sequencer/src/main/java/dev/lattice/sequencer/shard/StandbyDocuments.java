@@ -1,8 +1,7 @@
 package dev.lattice.sequencer.shard;
 
-import java.nio.ByteBuffer;
-import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.log.LogEntry;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
@@ -11,6 +10,7 @@ import dev.lattice.store.DocumentHead;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.DocumentVersion;
 import dev.lattice.store.LogRecord;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -144,8 +144,9 @@ final class StandbyDocuments {
             }
         }
         entriesByDocument.values().forEach(entries -> {
-            List<LogRecord> records =
-                    entries.stream().map(entry -> LogRecord.decode(entry.payload())).toList();
+            List<LogRecord> records = entries.stream()
+                    .map(entry -> LogRecord.decode(entry.payload()))
+                    .toList();
             String documentId = records.get(0).documentId();
             if (!refreshed.containsKey(documentId) && isFull(refreshed)) {
                 return;
