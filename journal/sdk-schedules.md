@@ -78,6 +78,14 @@ In the other seven, an oracle asked for more than the guarantee:
 
 **A search with a failover after every third entry** found three more in 40,000: a rival whose `seenSeq` precedes the window seemed to have seen all of its base. Such a rival now writes nothing.
 
+The next 8,000 schedules through the SDK had three more:
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 300153 | An undo of one key left a word that another user's unseen Enter had cut off | The test without unseen text applies to every word but one that its author is typing |
+| 300788 | One tab pasted what another had cut offline, so the text was present twice | A move from an edit that is not logged is marked. The oracle now knows what that tab wrote |
+| 301777 | The oracle counted a format that was undone before it was sent | It keeps the last format of a composed edit, as the Java oracle does |
+
 ## False marks of two typists
 
 | Case | Cause | Rule |

@@ -69,6 +69,11 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
   ],
   ["an undo before another user's line break", ["alice [250|300]", "bob 300[|\n] days", "alice undo"], "250"],
   ["an undo after another user's line break", ["alice [250|300]", "bob for [|\n]300", "alice undo"], "250"],
+  [
+    "the undo of a key in a word that another user has split",
+    ["alice [|in]valid", "bob inval[|\n]id", "alice undo"],
+    "val",
+  ],
   ["no undo before a line that another user has added", ["alice Terms[|!]", "bob ![|\nNew]", "alice undo"], null],
 ])("marks %s", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);

@@ -194,13 +194,19 @@ export class SafetyOracle {
       if (new Set(typists.slice(Math.max(start - 1, 0), end + 1).filter(Boolean)).size > 1) this.#writtenKeys.add(key);
     }
     for (const letter of listDuplicates(text)) this.#duplicatedLetters.add(letter);
+    // Composition keeps only the last format of a letter.
+    const formats = actions.flatMap(({ events }) => events.filter(({ kind }) => kind === "format"));
+    const lastFormats = new Map(formats.map((event) => [event.letter, event]));
     for (const { seenSeq, screenSeq, writtenKeys, events, dismissedLetters, cutterId } of actions) {
       for (const key of writtenKeys) this.#writtenKeys.add(key);
       for (const letter of dismissedLetters) {
         if ((this.#faultsByLetter.get(letter)?.seq ?? Infinity) <= screenSeq) this.#faultsByLetter.delete(letter);
         this.#dismissedLetters.add(letter);
       }
-      for (const event of events) this.#recordEvent(event, seq, clientId, seenSeq, cutterId);
+      for (const event of events) {
+        if (event.kind !== "format" || lastFormats.get(event.letter) === event)
+          this.#recordEvent(event, seq, clientId, seenSeq, cutterId);
+      }
     }
   }
 

@@ -100,6 +100,11 @@ export class Schedule {
 
   recordAction(clientId: string, clientSeq: number, action: Action): void {
     const key = `${clientId} ${clientSeq}`;
+    // A paste from another tab can be logged before the edits that wrote its text.
+    const cutterKeys = [...this.#actionsByEdit].flatMap(([editKey, actions]) =>
+      editKey.startsWith(`${action.cutterId} `) ? actions.flatMap(({ writtenKeys }) => writtenKeys) : [],
+    );
+    action = { ...action, writtenKeys: [...action.writtenKeys, ...cutterKeys] };
     this.#actionsByEdit.set(key, [...(this.#actionsByEdit.get(key) ?? []), action]);
   }
 

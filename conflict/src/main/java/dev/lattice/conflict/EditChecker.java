@@ -312,7 +312,7 @@ final class EditChecker {
                     action.screen().slice(range.index(), range.index() + range.length()), LOST_CHANGE, false, parties);
         }
         if (!ActionReader.isRestore(edit)) {
-            disputes.addDispute(identities.forgotten.build(), LOST_CHANGE, false, parties);
+            disputes.addDispute(identities.unchecked.build(), LOST_CHANGE, false, parties);
             if (identities.unresolvedSeq < forgottenSeq) {
                 disputes.addDispute(identities.unresolved.build(), LOST_CHANGE, false, parties);
             }

@@ -26,8 +26,8 @@ final class Identities {
 
     long unresolvedSeq = Long.MAX_VALUE;
 
-    /** The text that has returned from a deletion through {@code forgottenSeq}. */
-    final IdList.Builder forgotten = new IdList.Builder();
+    /** The text that has returned from a deletion through {@code forgottenSeq}, or from an edit that is not logged. */
+    final IdList.Builder unchecked = new IdList.Builder();
 
     /** The returning text that each edit with a dismissal had deleted. */
     final Map<Edit, IdList.Builder> undoneChoices = new LinkedHashMap<>();
@@ -56,6 +56,9 @@ final class Identities {
             } else if (source.address().seq() < window.baseSeq && !source.isCopy()) {
                 unresolved.addRun(Window.createId(edit.seq, offset), Window.createId(edit.seq, end));
                 unresolvedSeq = Math.min(unresolvedSeq, source.address().seq());
+            } else if (!source.isCopy() && !source.address().clientId().isEmpty()) {
+                // Another tab has not saved its cut, so the text may be present twice.
+                unchecked.addRun(Window.createId(edit.seq, offset), Window.createId(edit.seq, end));
             }
             addNewIds(end);
         }
@@ -80,7 +83,7 @@ final class Identities {
                     && edit.insertedText.startsWith(window.readText(IdList.fromRun(startId, length), 0), offset);
             if (isEqual && removal != null && isAbsent) {
                 inserted.addRun(startId, endId);
-                forgotten.addRun(startId, removal.seq() <= forgottenSeq ? endId : startId);
+                unchecked.addRun(startId, removal.seq() <= forgottenSeq ? endId : startId);
                 if (window.getEdit(removal.seq()).conflictId != Edit.NO_CHOICE) {
                     undoneChoices
                             .computeIfAbsent(window.getEdit(removal.seq()), choice -> new IdList.Builder())

@@ -88,14 +88,14 @@ final class WrittenText {
                 && hasOnlyOrigins(fragment, this::isOwnAndRecent);
     }
 
-    private boolean isOwnAndRecent(Edit edit) {
-        return edit.client == hunk.getEdit().client && edit.seq > hunk.action.seenSeq();
+    private boolean isOwnAndRecent(@Nullable Edit edit) {
+        return edit != null && edit.client == hunk.getEdit().client && edit.seq > hunk.action.seenSeq();
     }
 
-    private boolean hasOnlyOrigins(Fragment fragment, Predicate<Edit> isAccepted) {
+    private boolean hasOnlyOrigins(Fragment fragment, Predicate<@Nullable Edit> isAccepted) {
         return Arrays.stream(fragment.ids().toArray())
                 .mapToObj(id -> window.findEdit(Window.getOriginSeq(id)))
-                .allMatch(origin -> origin != null && isAccepted.test(origin));
+                .allMatch(isAccepted);
     }
 
     /** Returns whether the edit is one change, around which the log has the characters that its screen had. */
@@ -132,8 +132,9 @@ final class WrittenText {
         // A composed edit is declared on its last screen, whose words can differ from those that its earlier changes
         // made.
 
+        boolean mayBeComposed = hunk.action.changes().size() > 1 && !hunk.hasReturned();
         var changedWords = new IdList.Builder().addAll(misread);
-        for (Collision collision : mayBeComposed() ? found.collisions() : List.<Collision>of()) {
+        for (Collision collision : mayBeComposed ? found.collisions() : List.<Collision>of()) {
             if (collision.rival().getEdit().seq <= hunk.action.screenSeq()) {
                 changedWords.addAll(collision.rival().wordParts);
             }
@@ -177,7 +178,7 @@ final class WrittenText {
         return fragment.fault() == Dispute.UNWRITTEN_WORD
                 && hunk.getEdit().isTyping
                 && !hunk.hasLostNeighbor
-                && hasOnlyOrigins(fragment, origin -> origin.isTyping && isOwnAndRecent(origin))
+                && hasOnlyOrigins(fragment, origin -> origin != null && origin.isTyping && isOwnAndRecent(origin))
                 && listScreenHashes(false).contains(fragment.hash());
     }
 
@@ -275,21 +276,17 @@ final class WrittenText {
 
     /**
      * Returns whether only text that the author has not seen delimits {@code fragment}. All newlines are alike, so a triple does not tell
-     * whether its newline was seen; keys may meet such a newline. A composed edit made its words on earlier screens.
+     * whether its newline was seen. Keys may meet such a newline, and such text may end the word that they type.
      */
     private boolean dependsOnUnseenText(Fragment fragment) {
         boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 ? fragment.ids().getLength() < 3 && !hunk.getEdit().isTyping
-                : mayBeComposed();
+                : !hunk.getEdit().isTyping || hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin));
         if (!hasUncheckedEnd || hunk.action.screenSeq() <= hunk.action.seenSeq()) {
             return false;
         }
         seenHashes = seenHashes == null ? listScreenHashes(true) : seenHashes;
         return !seenHashes.contains(fragment.hash());
-    }
-
-    private boolean mayBeComposed() {
-        return hunk.action.changes().size() > 1 && !hunk.hasReturned();
     }
 
     /** Returns the fragments around the hunk on its screen, which with {@code hidesUnseen} lacks the text that its author has not seen. */

@@ -30,6 +30,18 @@ class SeveralClientsTest {
     }
 
     @Test
+    void marksAPasteWhoseCutAnotherTabHasNotSaved() {
+        var log = new MemoryLog("Pay now.\nEnd\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        Declaration paste = Declaration.createPlain(1, 1, null)
+                .withReferences(
+                        References.fromSources(List.of(new Source(0, false, new Address(1, 2, "first-tab", 0, 8)))));
+        log.appendEdit("bob", Delta.insertAt(9, "Pay now\n"), paste);
+
+        assertThat(formatHead(log, detector)).isEqualTo("Pay now.|[Pay now|]End");
+    }
+
+    @Test
     void marksTheLineBreakThatTakesALineFormatFromACallerWithoutProofOfItsBase() {
         var log = new MemoryLog("Fees\n");
         ConflictDetector detector = ConflictDetector.create(log, 1);
