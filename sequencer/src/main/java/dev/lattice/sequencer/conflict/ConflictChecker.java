@@ -25,12 +25,14 @@ public final class ConflictChecker {
      *
      * @param seq the version to reach
      * @param state that of version {@code seq}
+     * @param lastOriginalsSeq no later entry has a stored pending check
      * @param versions those that are in memory, in ascending order
      * @param storesState whether to create the records that update the log
      */
     record Round(
             long seq,
             ConflictState state,
+            long lastOriginalsSeq,
             List<DocumentVersion> versions,
             List<MarkEdit> edits,
             boolean storesState,
@@ -79,7 +81,9 @@ public final class ConflictChecker {
             detector = ConflictDetector.restore(log, checkpoint.get(), seq);
             // A failover can keep a checkpoint without the completions that follow it.
             stored.visitPendingChecks(
-                    round.state().checkedSeq(), detector.getSeq(), check -> checkedSeqs.add(check.seq()));
+                    round.state().checkedSeq(),
+                    Math.min(detector.getSeq(), round.lastOriginalsSeq()),
+                    check -> checkedSeqs.add(check.seq()));
         } else {
             if (checkpoint.isEmpty()) {
                 unaddedMarks.addAll(storage.loadMarks(stored));
@@ -98,7 +102,8 @@ public final class ConflictChecker {
     /** Returns the conflicts of the last version of {@code reader}, as a new owner finds them. */
     public static List<OpenConflict> readConflicts(String documentId, DocumentReader reader) {
         DocumentHead head = reader.readHead();
-        var round = new Round(head.seq(), head.conflicts(), List.of(), List.of(), false, FeatureLevel.HIGHEST);
+        var round =
+                new Round(head.seq(), head.conflicts(), head.seq(), List.of(), List.of(), false, FeatureLevel.HIGHEST);
         var checker = new ConflictChecker(documentId, reader, round);
         Result result;
         do {
@@ -117,7 +122,7 @@ public final class ConflictChecker {
         ConflictState state = round.state();
         long[] seq = {state.hasPendingCheck() ? Math.max(1, state.checkedSeq()) : round.seq()};
         if (state.hasPendingCheck()) {
-            reader.getConflicts().visitPendingChecks(seq[0], round.seq(), check -> {
+            reader.getConflicts().visitPendingChecks(seq[0], Math.min(round.seq(), round.lastOriginalsSeq()), check -> {
                 seq[0] = check.seq() - 1;
                 return false;
             });
@@ -128,7 +133,8 @@ public final class ConflictChecker {
     /** Returns the next entries of {@code round}, which may be none. */
     EditBatch readBatch(DocumentReader reader, Round round) {
         var batch = new EditBatch(detector.getSeq(), cachedSeq);
-        batch.readEdits(reader, round.seq(), round.state().hasPendingCheck());
+        batch.readEdits(
+                reader, round.seq(), round.state().hasPendingCheck() && detector.getSeq() < round.lastOriginalsSeq());
         for (MarkEdit edit : round.edits()) {
             if (edit instanceof MarkEdit.Addition addition && batch.getLastSeq() == round.seq()) {
                 batch.addCost(

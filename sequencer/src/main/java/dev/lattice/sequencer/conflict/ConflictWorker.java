@@ -176,6 +176,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         var round = new Round(
                 document.getCommittedSeq(),
                 document.getCommittedHead().conflicts(),
+                document.getLastOriginalsSeq(),
                 workers.activeDocuments.listRecentVersions(document),
                 runningQueries.stream()
                         .map(ConflictQuery::edit)

@@ -64,6 +64,10 @@ public final class DocumentLog {
     private boolean deletionAppended;
     private long lastAppendedIndex;
     private long lastAppendedCheckSeq;
+
+    /** The last entries that this object has appended, none of which has originals. */
+    private long plainEntryCount;
+
     private boolean editsHeld;
     private long lastExpiryPosition;
     private int uncommittedCount;
@@ -233,6 +237,8 @@ public final class DocumentLog {
                         .formatted(documentId, numbered.seq(), assignedSeq));
             }
             assignedSeq++;
+            plainEntryCount =
+                    record instanceof LogRecord.Edit edit && edit.originals().isEmpty() ? plainEntryCount + 1 : 0;
             uncommittedBytes += numbered.entry().length;
         }
         if (record instanceof LogRecord.Edit edit && edit.needsCheck()) {
@@ -245,6 +251,11 @@ public final class DocumentLog {
             lastExpiryPosition = getRecordPosition();
         }
         lastAppendedIndex = shard.appendRecord(this, record);
+    }
+
+    /** Returns an entry after which none has a stored pending check, which only originals below feature level 5 create. */
+    public long getLastOriginalsSeq() {
+        return assignedSeq - plainEntryCount;
     }
 
     /** Returns whether new edits must stay in their queue, so that the conflict check can reach the last entry. */
