@@ -79,6 +79,45 @@ final class ActionReader {
         return RestoreClientId.isRestore(edit.client.clientId());
     }
 
+    /** Returns whether {@code edit} differs from its outline at most by its position. */
+    boolean hasDeclaredShape(Edit edit, Declaration declaration) {
+        byte[] encoded = declaration.screenSeq() >= edit.foreignSeq ? null : declaration.outline();
+        Delta outline = encoded == null ? edit.delta : decodeOutline(encoded, edit);
+        return outline != null
+                && outline.getLengthChange() == edit.delta.getLengthChange()
+                && outline.getFormattedLength() == edit.delta.getFormattedLength();
+    }
+
+    /** Reads {@code edit}, which is the head and {@link Edit#isDistant}, apart from its hunks. The log stands in for its screen. */
+    Action readDistantAction(Edit edit, Declaration declaration) {
+        IdRope before = window.getVersion(edit.seq - 1);
+        Action action = createAction(edit, declaration, edit.changes, before, listChanged(edit.changes, before, false));
+        edit.action = action;
+        edit.screenBefore = before;
+        edit.screen = window.getHead();
+        edit.hunkReader = this;
+        Change change = edit.changes.size() == 1 ? edit.changes.get(0) : null;
+        recordTyping(
+                action,
+                change == null || change.isFormat()
+                        ? IdList.EMPTY
+                        : before.slice(change.index() - 1, change.index())
+                                .concat(before.slice(change.getEndIndex(), change.getEndIndex() + 1)));
+        screens.skipEdit(edit);
+        return action;
+    }
+
+    /** Completes {@link #readDistantAction}. */
+    void readLoggedHunks(Edit edit) {
+        IdRope before = window.getVersion(edit.seq - 1);
+        IdRope after = window.getVersion(edit.seq);
+        Action action = Objects.requireNonNull(edit.action);
+        var reader = new HunkReader(window, action);
+        List<Hunk> hunks = reader.readHunks(edit.changes, before, after, null);
+        reader.addLoggedNeighbors(edit.changes, before, after);
+        setHunks(action, hunks);
+    }
+
     /** Reads {@code edit}, which is the head. */
     DeclaredAction readAction(Edit edit, Declaration declaration) {
         long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
@@ -118,7 +157,7 @@ final class ActionReader {
                 Action known = edit == null ? null : edit.action;
                 if (edit != null && known != null && baseSeq < window.baseSeq) {
                     if (uncheckedEdits.add(edit)) {
-                        actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.hunks, false));
+                        actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.getHunks(), false));
                     }
                     continue;
                 }
@@ -186,17 +225,7 @@ final class ActionReader {
         IdList lostNeighbor = lostAddress == null || lostAddress.length() != 1
                 ? null
                 : window.resolveAddress(lostAddress, edit.client);
-        long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
-        var action = new Action(
-                edit,
-                Math.min(declaration.seenSeq(), screenSeq),
-                screenSeq,
-                limitReadableSeq(declaration.firstReadableSeq(), edit),
-                declaration.isOpaque(),
-                declaration.isContinuation(),
-                changes,
-                removed.concat(lostRemovals),
-                listChanged(changes, screen, true));
+        Action action = createAction(edit, declaration, changes, screen, removed.concat(lostRemovals));
         edit.screen = isAsLogged ? after : screen.applyDelta(outline, edit.inserted);
         var reader = new HunkReader(window, action);
         List<Hunk> hunks = reader.readHunks(changes, screen, edit.screen, lostNeighbor);
@@ -213,32 +242,55 @@ final class ActionReader {
             hunks.add(new Hunk(action, -1));
             hunks.get(hunks.size() - 1).formatted = lostFormats;
         }
-        edit.hunks = hunks;
         edit.action = action;
         edit.screenBefore = screen;
-        edit.isTyping = references.sources().isEmpty() && isTyping(action, hunks);
-        if (edit.isTyping) {
-            Edit previous = edit.previousOwnEdit;
-            boolean followsKey = previous != null
-                    && previous.isTyping
-                    && previous.hunks.get(0).findNextKey() != null;
-            edit.firstKeySeq = previous != null && followsKey ? previous.firstKeySeq : edit.seq;
-            boolean isInRun = followsKey
-                    && previous != null
-                    && previous.action != null
-                    && previous.action.seenSeq() == action.seenSeq();
-            edit.runNeighbors = previous != null && isInRun
-                    ? previous.runNeighbors
-                    : window.selectSeen(hunks.get(0).neighbors, edit, action.seenSeq());
-        }
+        recordTyping(
+                action, references.sources().isEmpty() && hunks.size() == 1 ? hunks.get(0).screenEnds : IdList.EMPTY);
+        setHunks(action, hunks);
         return new DeclaredAction(action, screen, hunks, action.seenSeq() >= window.baseSeq);
     }
 
-    private boolean isTyping(Action action, List<Hunk> hunks) {
+    private Action createAction(
+            Edit edit, Declaration declaration, List<Change> changes, IdRope screen, IdList removed) {
+        long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
+        return new Action(
+                edit,
+                Math.min(declaration.seenSeq(), screenSeq),
+                screenSeq,
+                limitReadableSeq(declaration.firstReadableSeq(), edit),
+                declaration.isOpaque(),
+                declaration.isContinuation(),
+                changes,
+                removed,
+                listChanged(changes, screen, true));
+    }
+
+    private void setHunks(Action action, List<Hunk> hunks) {
+        Edit edit = action.edit();
+        edit.setHunks(hunks);
+        if (edit.runStart == edit) {
+            edit.seenNeighbors = window.selectSeen(hunks.get(0).neighbors, edit, action.seenSeq());
+        }
+    }
+
+    /** {@code ends} are the characters beside the action if it is one replacement by new text, and otherwise empty. */
+    private void recordTyping(Action action, IdList ends) {
+        Edit edit = action.edit();
+        edit.keyEnds = ends;
+        edit.isTyping = !ends.isEmpty() && isTyping(action);
+        edit.firstKeySeq = edit.seq;
+        edit.runStart = edit.isTyping ? edit : null;
+        Edit previous = edit.previousOwnEdit;
+        if (previous != null && previous.isTyping && edit.isKeyAfter(previous.inserted, previous.keyEnds)) {
+            edit.firstKeySeq = previous.firstKeySeq;
+            boolean isInRun = previous.action != null && previous.action.seenSeq() == action.seenSeq();
+            edit.runStart = isInRun ? previous.runStart : edit;
+        }
+    }
+
+    private boolean isTyping(Action action) {
         IdList removed = action.removed();
-        if (hunks.size() != 1
-                || hunks.get(0).screenChange == null
-                || removed.getLength() > ConflictDetector.MAX_WORD_LENGTH) {
+        if (removed.getLength() > ConflictDetector.MAX_WORD_LENGTH) {
             return false;
         }
         for (int run = 0; run < removed.getRunCount(); run++) {

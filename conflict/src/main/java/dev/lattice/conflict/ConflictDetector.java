@@ -51,10 +51,14 @@ public final class ConflictDetector {
 
     private long replayedHeapBytes;
 
+    /** The window has the versions that the entries after this one name, within the margin. */
+    private long coveredSeq;
+
     ConflictDetector(EditLog log, Checkpoint checkpoint, long seq, int maxReplayCount, int replayMarginCount) {
         this.maxReplayCount = maxReplayCount;
         this.replayMarginCount = replayMarginCount;
         repairedSeq = seq;
+        coveredSeq = seq;
         checker = new EditChecker(new Window(seq, log.readContent(seq), work), 0);
         checker.forgottenSeq = checkpoint.forgottenSeq();
         store = new DisputeStore(checker.window, checker.disputes, checkpoint);
@@ -159,9 +163,17 @@ public final class ConflictDetector {
     /** The window at least doubles, so all replays together cost at most twice the last one. */
     private void extendWindow(EditLog log, long oldestSeq) {
         long baseSeq = checker.window.baseSeq;
-        if (oldestSeq < baseSeq) {
+        long[] neededSeq = {oldestSeq < baseSeq ? oldestSeq - replayMarginCount : baseSeq};
+        if (oldestSeq < coveredSeq && getSeq() - oldestSeq < replayMarginCount) {
+            // In a quiet document the whole margin would reach behind the versions that are in memory.
+            neededSeq[0] = oldestSeq;
+            log.visitEdits(oldestSeq, getSeq(), edit -> neededSeq[0] = Math.min(neededSeq[0], findOldestSeq(edit)));
+            neededSeq[0] = Math.max(neededSeq[0], oldestSeq - replayMarginCount);
+        }
+        coveredSeq = Math.min(coveredSeq, oldestSeq);
+        if (neededSeq[0] < baseSeq) {
             long doubledSeq = Math.max(2 * baseSeq - getSeq(), getSeq() - maxReplayCount);
-            replayWindow(log, Math.max(1, Math.min(oldestSeq - replayMarginCount, doubledSeq)));
+            replayWindow(log, Math.max(1, Math.min(neededSeq[0], doubledSeq)));
         }
     }
 
@@ -180,6 +192,7 @@ public final class ConflictDetector {
         checker = replay;
         store = new DisputeStore(replay.window, replay.disputes, checkpoint);
         replayedHeapBytes = replay.estimateHeapBytes();
+        coveredSeq = Math.max(coveredSeq, baseSeq);
     }
 
     /** Returns the conflicts of version {@link #getSeq}, in order. A conflict gets a new ID when a later dispute joins it. */
@@ -226,9 +239,14 @@ public final class ConflictDetector {
         return repair;
     }
 
-    /** Returns whether a conflict is open, or a deletion can open one. Otherwise only a concurrent edit or one with references can. */
+    /** Returns whether a conflict is open, or it {@link #hasStaleCopies}. Otherwise only a concurrent edit or one with references matters. */
     public boolean needsEveryEntry() {
-        return !checker.disputes.staleCopies.isEmpty() || !store.listPassages().isEmpty();
+        return hasStaleCopies() || !store.listPassages().isEmpty();
+    }
+
+    /** Returns whether a deletion outside every conflict can open one. */
+    public boolean hasStaleCopies() {
+        return !checker.disputes.staleCopies.isEmpty();
     }
 
     /** Returns whether any character, present or not, is disputed or can become so again. If none is, {@link #create} can replace a checkpoint. */

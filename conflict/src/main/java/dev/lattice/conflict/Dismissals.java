@@ -70,7 +70,7 @@ final class Dismissals {
     }
 
     /** An edit that exactly reverts its client's undo of a choice is that choice again, even if the client has no wordings. */
-    private void redoChoice(Action action) {
+    void redoChoice(Action action) {
         Edit edit = action.edit();
         Removal removal = action.removed().isEmpty()
                 ? null

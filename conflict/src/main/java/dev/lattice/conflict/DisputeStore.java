@@ -36,6 +36,9 @@ final class DisputeStore {
     private final List<Run> oldRuns = new ArrayList<>();
 
     private List<Passage> passages = List.of();
+    /** Those of {@link #passages}, once they are read. */
+    private @Nullable List<OpenConflict> conflicts;
+
     private long listedSeq;
     private long listedRevision;
 
@@ -96,6 +99,7 @@ final class DisputeStore {
         if (listedSeq != window.getHeadSeq() || listedRevision != disputes.getRevision()) {
             passages =
                     new Passages(window, disputes, window.getHead(), storedWordings).listPassages(locator.listRuns());
+            conflicts = null;
             listedSeq = window.getHeadSeq();
             listedRevision = disputes.getRevision();
         }
@@ -103,8 +107,14 @@ final class DisputeStore {
     }
 
     List<OpenConflict> listConflicts() {
+        listPassages();
+        conflicts = conflicts == null ? readConflicts() : conflicts;
+        return conflicts;
+    }
+
+    private List<OpenConflict> readConflicts() {
         wordingReader.startListing();
-        List<OpenConflict> conflicts = new ArrayList<>();
+        List<OpenConflict> result = new ArrayList<>();
         long remainingBytes = MAX_WORDING_BYTES;
         for (Passage passage : listPassages()) {
             StoredWordings stored = findStoredWordings(passage);
@@ -114,7 +124,7 @@ final class DisputeStore {
             remainingBytes -= wordings.stream()
                     .mapToLong(wording -> wording.content().length)
                     .sum();
-            conflicts.add(new OpenConflict(
+            result.add(new OpenConflict(
                     passage.id(),
                     window.getHeadSeq(),
                     passage.start(),
@@ -123,7 +133,7 @@ final class DisputeStore {
                     listUsers(passage),
                     remainingBytes < 0 && stored == null ? List.of() : wordings));
         }
-        return conflicts;
+        return List.copyOf(result);
     }
 
     private @Nullable StoredWordings findStoredWordings(Passage passage) {
@@ -285,10 +295,10 @@ final class DisputeStore {
     private Map<Long, StoredWordings> collectWordings() {
         Map<Long, StoredWordings> wordings = new LinkedHashMap<>();
         long byteCount = 0;
-        List<OpenConflict> conflicts = listConflicts();
-        for (int index = 0; index < conflicts.size(); index++) {
+        List<OpenConflict> listed = listConflicts();
+        for (int index = 0; index < listed.size(); index++) {
             Passage passage = passages.get(index);
-            List<Wording> offered = conflicts.get(index).wordings();
+            List<Wording> offered = listed.get(index).wordings();
             StoredWordings stored = findStoredWordings(passage);
             if (stored == null && !offered.isEmpty()) {
                 stored = StoredWordings.create(

@@ -54,8 +54,25 @@ final class Edit {
     /** For a key, the first entry of the keys that its client has typed at that caret. */
     long firstKeySeq;
 
-    /** For a key, the neighbors that the first key of its run had seen. They count as seen if an undo and a redo replace them. */
-    IdList runNeighbors = IdList.EMPTY;
+    /** For a key, the characters beside it on its screen. */
+    IdList keyEnds = IdList.EMPTY;
+
+    /** For a key, the first key with its {@code seenSeq} at that caret. */
+    @Nullable
+    Edit runStart;
+
+    /** For such a first key, the neighbors that it had seen. */
+    IdList seenNeighbors = IdList.EMPTY;
+
+    /** See {@link DistantEdits}. */
+    boolean isDistant;
+
+    /** Whether the {@link Touches} still lack its hunks. */
+    boolean isDeferred;
+
+    /** Reads the hunks when they are first needed. */
+    @Nullable
+    ActionReader hunkReader;
 
     /** The conflict in which it may choose a wording, or 0 for any. */
     long conflictId = NO_CHOICE;
@@ -67,11 +84,11 @@ final class Edit {
     @Nullable
     Edit undoneChoice;
 
-    /** The latest declared form, and its hunks. */
+    /** The latest declared form. */
     @Nullable
     Action action;
 
-    List<Hunk> hunks = List.of();
+    private List<Hunk> hunks = List.of();
 
     private @Nullable TreeMap<Integer, Attributes> formatsByOffset;
     private @Nullable IdMap<Hunk> hunksByInsertedId;
@@ -84,6 +101,32 @@ final class Edit {
         insertedText = delta.getInsertedText();
         this.client = client;
         this.foreignSeq = foreignSeq;
+    }
+
+    /** Returns the hunks of {@link #action}. */
+    List<Hunk> getHunks() {
+        if (hunkReader != null) {
+            hunkReader.readLoggedHunks(this);
+        }
+        return hunks;
+    }
+
+    void setHunks(List<Hunk> newHunks) {
+        hunks = newHunks;
+        hunkReader = null;
+    }
+
+    /** For a key, returns the neighbors that the first key of its run had seen. They count as seen if an undo and a redo replace them. */
+    IdList getRunNeighbors() {
+        return runStart == null || runStart.getHunks().isEmpty() ? IdList.EMPTY : runStart.seenNeighbors;
+    }
+
+    /** Returns whether this is a key at the caret of a change that has inserted {@code text} between {@code ends}. */
+    boolean isKeyAfter(IdList text, IdList ends) {
+        return isTyping
+                && !ends.isEmpty()
+                && ((!text.isEmpty() && keyEnds.getFirstId() == text.getLastId())
+                        || keyEnds.getLastId() == ends.getLastId());
     }
 
     /** Returns the attributes of the inserted text {@code [start, end)}, which must not be empty. */
@@ -106,7 +149,7 @@ final class Edit {
     Hunk findInsertion(long id, WorkCounter work) {
         if (hunksByInsertedId == null) {
             var map = new IdMap<Hunk>(work);
-            hunks.forEach(hunk -> map.updateRuns(hunk.inserted, (startId, endId, old) -> hunk));
+            getHunks().forEach(hunk -> map.updateRuns(hunk.inserted, (startId, endId, old) -> hunk));
             hunksByInsertedId = map;
         }
         return hunksByInsertedId.get(id);

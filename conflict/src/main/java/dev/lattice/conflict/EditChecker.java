@@ -10,6 +10,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
+import dev.lattice.protocol.Original;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +46,11 @@ final class EditChecker {
     private final CollisionRules rules;
     private final Dismissals dismissals;
     private final ChosenText chosenText;
+    private final DistantEdits distantEdits;
     private long textLength;
+
+    /** Only a test that compares the results turns this off. */
+    boolean skipsDistantEdits = true;
 
     EditChecker(Window window, long revision) {
         this.window = window;
@@ -57,12 +62,13 @@ final class EditChecker {
         rules = new CollisionRules(window, disputes);
         dismissals = new Dismissals(window, disputes);
         chosenText = new ChosenText(window, disputes);
+        distantEdits = new DistantEdits(window, touches);
     }
 
     long estimateHeapBytes() {
         long entryCount = window.getHeadSeq() - window.baseSeq;
-        return 2000 * entryCount
-                + 100 * touches.getTouchCount()
+        return 1200 * entryCount
+                + 300 * touches.getTouchCount()
                 + 200L * (disputes.runs.getRunCount() + disputes.endedFaults.runs.getRunCount())
                 + 4 * textLength;
     }
@@ -93,7 +99,23 @@ final class EditChecker {
             unresolvedSeqs.put(edit.seq, identities.unresolvedSeq);
         }
         window.finishEdit(edit);
-        DeclaredAction action = actions.readAction(edit, raiseSeenSeq(declaration, edit.undoneChoice));
+        boolean isLocal = RecentRanges.isLocal(edit.delta, window.content::getText)
+                && identities.repetitions.isEmpty()
+                && logged.originals().isEmpty();
+        boolean isPlain = isLocal
+                && sources.isEmpty()
+                && derivedCopies.isEmpty()
+                && !edit.isRepair()
+                && references.isEmpty()
+                && actions.hasDeclaredShape(edit, declaration);
+        DeclaredAction action = readAction(logged, raiseSeenSeq(declaration, edit.undoneChoice), isPlain, mode);
+        if (!sources.isEmpty()) {
+            distantEdits.addReturn();
+        }
+        distantEdits.addEntry(edit, isLocal && (action == null || action.isKnown()));
+        if (action == null) {
+            return;
+        }
         derivedCopies.forEach(copy -> disputes.addCopy(copy, true));
         List<Repetition> duplicates = selectDuplicates(identities.repetitions, action, mode);
         for (DeclaredAction original : actions.readOriginals(logged, edit)) {
@@ -114,6 +136,53 @@ final class EditChecker {
             disputes.endedFaults.restoreFaults(edit, sources, disputes);
             dismissals.removeFaultless(edit.changes, reach);
         }
+    }
+
+    /**
+     * Reads the head entry, and the deferred ones that it can meet. Returns null if it can change no dispute, and is deferred too.
+     *
+     * @param isPlain whether it touches only the words at its logged changes
+     */
+    private @Nullable DeclaredAction readAction(
+            LoggedEdit logged, Declaration declaration, boolean isPlain, Mode mode) {
+        Edit edit = window.getEdit(logged.seq());
+        long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
+        long seenSeq = Math.min(declaration.seenSeq(), screenSeq);
+        edit.isDistant = skipsDistantEdits && isPlain && distantEdits.isDistant(edit, screenSeq, seenSeq);
+        if (edit.isDistant) {
+            Action action = actions.readDistantAction(edit, declaration);
+            if (mode == Mode.CHECK && mayChangeDispute(action)) {
+                return new DeclaredAction(action, window.getVersion(edit.seq - 1), edit.getHunks(), true);
+            }
+            dismissals.redoChoice(action);
+            distantEdits.deferEdit(edit);
+            return null;
+        }
+        if (isPlain) {
+            distantEdits.addNearEdits(edit, screenSeq, seenSeq);
+        } else {
+            long oldestSeq =
+                    logged.originals().stream().mapToLong(Original::baseSeq).reduce(seenSeq, Math::min);
+            distantEdits.addEditsAfter(edit.isRepair() ? 0 : oldestSeq);
+        }
+        window.resetBudget();
+        return actions.readAction(edit, declaration);
+    }
+
+    /** Returns whether the head entry, which collides with none, may end a fault or delete the original of a stale copy. */
+    private boolean mayChangeDispute(Action action) {
+        boolean[] isDisputed = {
+            !disputes.staleCopies.isEmpty() && !action.removed().isEmpty()
+        };
+        for (Change change : disputes.isEmpty() ? List.<Change>of() : action.changes()) {
+            disputes.runs.visitRuns(
+                    window.getHead()
+                            .slice(
+                                    change.resultIndex() - Fragments.LONG_RADIUS,
+                                    change.getResultEndIndex() + Fragments.LONG_RADIUS),
+                    (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
+        }
+        return isDisputed[0];
     }
 
     /** The author of a choice, and of its undo, has seen the entries that caused the conflict, however recent they are. */
@@ -260,7 +329,7 @@ final class EditChecker {
                 || edit.isRepair()
                 || edit.screenBefore == null
                 || edit.action != hunk.action
-                || edit.hunks.size() != 1
+                || edit.getHunks().size() != 1
                 || edit.changes.size() != 1) {
             return false;
         }

@@ -45,7 +45,7 @@ final class EndedFaults {
         }
         LongSummaryStatistics sourceSeqs =
                 sources.stream().mapToLong(source -> source.address().seq()).summaryStatistics();
-        for (Hunk hunk : edit.hunks) {
+        for (Hunk hunk : edit.getHunks()) {
             Map<IdList, Dispute> restored = new LinkedHashMap<>();
             runs.visitRuns(
                     hunk.hasReturned() ? hunk.inserted.concat(hunk.ends) : IdList.EMPTY, (startId, endId, ended) -> {

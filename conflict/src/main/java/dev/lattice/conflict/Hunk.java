@@ -98,12 +98,9 @@ final class Hunk {
     @Nullable
     Hunk findNextKey() {
         Edit next = getEdit().nextOwnEdit;
-        if (next == null || !next.isTyping || screenEnds.isEmpty()) {
-            return null;
-        }
-        Hunk key = next.hunks.get(0);
-        boolean followsText = !inserted.isEmpty() && key.screenEnds.getFirstId() == inserted.getLastId();
-        return followsText || key.screenEnds.getLastId() == screenEnds.getLastId() ? key : null;
+        return next != null && next.isKeyAfter(inserted, screenEnds)
+                ? next.getHunks().get(0)
+                : null;
     }
 
     /** Returns this hunk without what depends on its text and on the text around it. */

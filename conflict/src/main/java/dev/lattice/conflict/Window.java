@@ -77,6 +77,10 @@ final class Window {
         return baseSeq + edits.size();
     }
 
+    int getClientCount() {
+        return clients.size();
+    }
+
     IdRope getHead() {
         return head;
     }
@@ -114,7 +118,7 @@ final class Window {
     Hunk findInsertion(long id) {
         Removal removal = removals.get(id);
         Edit edit = removal == null ? findEdit(getOriginSeq(id)) : removal.returnEdit();
-        return edit == null || edit.hunks.isEmpty() ? null : edit.findInsertion(id, work);
+        return edit == null || edit.getHunks().isEmpty() ? null : edit.findInsertion(id, work);
     }
 
     /** Returns the screen of the author of {@code edit} after it. Without a collision, the result of the entry stands in for an old one. */
@@ -147,7 +151,7 @@ final class Window {
         extents[offset + 2] = edit.delta.getLengthChange();
         edits.add(edit);
         firstCharacters.append(edit.insertedText.isEmpty() ? ' ' : edit.insertedText.charAt(0));
-        maxUnitCount = work.getUnitCount() + MAX_ENTRY_WORK_UNITS;
+        resetBudget();
         Edit lastOwnEdit = lastEdits.put(client, edit);
         if (lastOwnEdit != null) {
             lastOwnEdit.nextOwnEdit = edit;
@@ -216,6 +220,11 @@ final class Window {
         }
         work.addUnits(1 + ids.getRunCount());
         return ids.getLength() == address.length() ? ids : null;
+    }
+
+    /** Leaves the work so far out of the cost of the head entry. */
+    void resetBudget() {
+        maxUnitCount = work.getUnitCount() + MAX_ENTRY_WORK_UNITS;
     }
 
     /** Returns whether the head entry has cost so much that the rest of it must be marked without a check. */

@@ -105,7 +105,7 @@ final class WrittenText {
         if (change == null
                 || edit.screen == null
                 || edit.action != hunk.action
-                || edit.hunks.size() != 1
+                || edit.getHunks().size() != 1
                 || edit.changes.size() != 1
                 || hunk.action.readableSeq() != 0) {
             return false;
@@ -266,7 +266,7 @@ final class WrittenText {
                     && !hunk.getEdit().isRepair()
                     && author.hasReturned()
                     && author.inserted.containsAll(fragment.ids());
-            IdList ids = fragment.ids().subtract(action.edit().runNeighbors);
+            IdList ids = fragment.ids().subtract(action.edit().getRunNeighbors());
             if (!isMoved
                     && window.selectSeen(ids, action.edit(), action.seenSeq()).getLength() == ids.getLength()) {
                 writtenHashes.add(fragment.hash());

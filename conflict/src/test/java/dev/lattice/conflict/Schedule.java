@@ -70,10 +70,15 @@ final class Schedule {
     private int opaqueCount;
 
     Schedule(long seed) {
+        this(seed, 0);
+    }
+
+    /** Each line has {@code extraWordCount} more words. */
+    Schedule(long seed, int extraWordCount) {
         random = new SplittableRandom(seed);
         profile = List.of(Profile.MIXED, Profile.MIXED, Profile.OFFLINE, Profile.ONLINE)
                 .get((int) (seed % 4));
-        owner = new SimulatedOwner(drawText(random, 2 + random.nextInt(5), 2 + random.nextInt(5)));
+        owner = new SimulatedOwner(drawText(random, 2 + random.nextInt(5), 2 + random.nextInt(5) + extraWordCount));
         for (int index = 0, count = profile == Profile.OFFLINE ? 2 : 2 + random.nextInt(3); index < count; index++) {
             var editor = new SimulatedEditor(owner, "ABCD".substring(index, index + 1));
             editor.client.delayMillis = drawItem(List.of(0, 50, 200, 700));

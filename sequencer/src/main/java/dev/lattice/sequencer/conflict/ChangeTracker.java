@@ -19,21 +19,34 @@ final class ChangeTracker {
     /** The current start of each conflict, or {@link #TOUCHED} once an entry may have changed its text or adjoined it. */
     private int[] starts = {};
 
+    private final int margin;
     private boolean hasEndedConflict;
+    private boolean hasTouchedConflict;
+
+    /** An entry within {@code margin} characters of a conflict touches it. */
+    ChangeTracker(int margin) {
+        this.margin = margin;
+    }
+
+    /** Returns whether an entry has touched one of the current list. */
+    boolean hasTouchedConflict() {
+        return hasTouchedConflict;
+    }
 
     boolean hasEndedConflict() {
         return hasEndedConflict;
     }
 
     void addEntry(Delta delta) {
-        int firstIndex = delta.getStartIndex();
-        int endIndex = delta.getBaseLength();
+        int firstIndex = delta.getStartIndex() - margin;
+        int endIndex = delta.getBaseLength() + margin;
         for (int index = 0; index < starts.length && !delta.isEmpty(); index++) {
             OpenConflict conflict = conflicts.get(index);
             if (endIndex < starts[index]) {
                 starts[index] += delta.getLengthChange();
             } else if (starts[index] != TOUCHED && firstIndex <= starts[index] + conflict.end() - conflict.start()) {
                 starts[index] = TOUCHED;
+                hasTouchedConflict = true;
             }
         }
     }
@@ -53,9 +66,14 @@ final class ChangeTracker {
         }
         changedIds.addAll(indexesById.keySet());
         hasEndedConflict |= !indexesById.isEmpty();
+        setConflicts(newConflicts);
+        return changedIds;
+    }
+
+    void setConflicts(List<OpenConflict> newConflicts) {
         conflicts = newConflicts;
         starts = newConflicts.stream().mapToInt(OpenConflict::start).toArray();
-        return changedIds;
+        hasTouchedConflict = false;
     }
 
     private static boolean isAlike(OpenConflict first, OpenConflict second) {

@@ -27,6 +27,7 @@ public final class ConflictChecker {
      * @param state that of version {@code seq}
      * @param lastOriginalsSeq no later entry has a stored pending check
      * @param versions those that are in memory, in ascending order
+     * @param lastEdits consecutive entries through {@code seq} that are in memory
      * @param storesState whether to create the records that update the log
      */
     record Round(
@@ -34,6 +35,7 @@ public final class ConflictChecker {
             ConflictState state,
             long lastOriginalsSeq,
             List<DocumentVersion> versions,
+            List<LogRecord.Edit> lastEdits,
             List<MarkEdit> edits,
             boolean storesState,
             int featureLevel) {}
@@ -43,7 +45,7 @@ public final class ConflictChecker {
      *
      * @param changedIds the conflicts that have opened, changed or ended
      * @param repair an edit that deletes second copies, which {@code conflicts} still marks
-     * @param needsEveryEntry see {@link ConflictDetector#needsEveryEntry}
+     * @param hasStaleCopies see {@link ConflictDetector#hasStaleCopies}
      * @param isStored whether the log lacks nothing once it has {@code records}
      * @param hasUnstorableDisputes whether a new checker may lack disputes of deleted text, as below feature level 5
      */
@@ -53,14 +55,19 @@ public final class ConflictChecker {
             Set<Long> changedIds,
             List<LogRecord> records,
             ConflictDetector.@Nullable Repair repair,
-            boolean needsEveryEntry,
+            boolean hasStaleCopies,
             boolean isStored,
             boolean hasUnstorableDisputes,
-            long heapBytes) {}
+            long heapBytes) {
+        /** See {@link ConflictDetector#needsEveryEntry}. */
+        boolean needsEveryEntry() {
+            return hasStaleCopies || !conflicts.isEmpty();
+        }
+    }
 
     private final String documentId;
     private final ConflictStorage storage;
-    private final ChangeTracker tracker = new ChangeTracker();
+    private final ChangeTracker tracker = new ChangeTracker(0);
 
     /** The stored marks of versions that the detector has not reached. */
     private final ArrayDeque<StoredMark> unaddedMarks = new ArrayDeque<>();
@@ -102,8 +109,8 @@ public final class ConflictChecker {
     /** Returns the conflicts of the last version of {@code reader}, as a new owner finds them. */
     public static List<OpenConflict> readConflicts(String documentId, DocumentReader reader) {
         DocumentHead head = reader.readHead();
-        var round =
-                new Round(head.seq(), head.conflicts(), head.seq(), List.of(), List.of(), false, FeatureLevel.HIGHEST);
+        var round = new Round(
+                head.seq(), head.conflicts(), head.seq(), List.of(), List.of(), List.of(), false, FeatureLevel.HIGHEST);
         var checker = new ConflictChecker(documentId, reader, round);
         Result result;
         do {
@@ -134,7 +141,10 @@ public final class ConflictChecker {
     EditBatch readBatch(DocumentReader reader, Round round) {
         var batch = new EditBatch(detector.getSeq(), cachedSeq);
         batch.readEdits(
-                reader, round.seq(), round.state().hasPendingCheck() && detector.getSeq() < round.lastOriginalsSeq());
+                reader,
+                round.lastEdits(),
+                round.seq(),
+                round.state().hasPendingCheck() && detector.getSeq() < round.lastOriginalsSeq());
         for (MarkEdit edit : round.edits()) {
             if (edit instanceof MarkEdit.Addition addition && batch.getLastSeq() == round.seq()) {
                 batch.addCost(
@@ -169,7 +179,6 @@ public final class ConflictChecker {
                 detector.dismissConflict(dismissal.conflictId(), dismissal.marksSeq());
             } else if (edit instanceof MarkEdit.Addition addition && isNewId) {
                 detector.addMark(log, addition.mark(), Set.of());
-                storage.recordAddition();
             }
         }
         List<OpenConflict> conflicts = detector.listConflicts();
@@ -190,7 +199,7 @@ public final class ConflictChecker {
                 changedIds,
                 records,
                 repair,
-                detector.needsEveryEntry(),
+                detector.hasStaleCopies(),
                 isStored,
                 !storage.hasCheckpoint()
                         && detector.hasDisputes()

@@ -40,7 +40,6 @@ final class ConflictStorage {
     /** The IDs that requests have used, and whose removal is not logged yet. */
     private final Set<Long> usedIds = new LinkedHashSet<>();
 
-    private boolean hasAddition;
     private boolean hasCheckpoint;
     private boolean hasStoredDisputes;
     private long storedSeq;
@@ -85,11 +84,6 @@ final class ConflictStorage {
         storedRevision = detector.getRevision();
     }
 
-    /** A gateway sends a mark only from feature level 3, of which it may learn first. */
-    void recordAddition() {
-        hasAddition = true;
-    }
-
     boolean hasCheckpoint() {
         return hasCheckpoint;
     }
@@ -122,10 +116,8 @@ final class ConflictStorage {
                 storedIds.clear();
                 storedSeq = detector.getSeq();
             }
-        } else if (hasAddition || Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel)) {
-            addMarkRecords(stored, detector, featureLevel, records);
         } else {
-            storedSeq = detector.getSeq();
+            addMarkRecords(stored, detector, records);
         }
         usedIds.forEach(id -> records.add(new LogRecord.ConflictResolution(documentId, id)));
         usedIds.clear();
@@ -134,8 +126,7 @@ final class ConflictStorage {
         return records;
     }
 
-    private void addMarkRecords(
-            ConflictReader stored, ConflictDetector detector, int featureLevel, List<LogRecord> records) {
+    private void addMarkRecords(ConflictReader stored, ConflictDetector detector, List<LogRecord> records) {
         boolean storesAll = detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT;
         Map<Long, Long> endedIds = new HashMap<>(storedIds);
         storedIds.clear();
@@ -145,7 +136,7 @@ final class ConflictStorage {
             storedIds.put(conflict.id(), id);
             usedIds.remove(id);
             if (previousId == null || storesAll || changedIds.contains(conflict.id())) {
-                records.add(new LogRecord.ConflictReport(documentId, createMark(conflict, id, featureLevel)));
+                records.add(new LogRecord.ConflictReport(documentId, createMark(conflict, id)));
             }
         }
         usedIds.addAll(endedIds.values());
@@ -162,8 +153,8 @@ final class ConflictStorage {
         return id;
     }
 
-    private static StoredMark createMark(OpenConflict conflict, long id, int featureLevel) {
-        int readerCount = conflict.wordings().isEmpty() || !Feature.MARK_DETAILS.isEnabledAt(featureLevel)
+    private static StoredMark createMark(OpenConflict conflict, long id) {
+        int readerCount = conflict.wordings().isEmpty()
                 ? 0
                 : (int) conflict.users().stream()
                         .takeWhile(user -> conflict.wordings().stream()

@@ -44,10 +44,14 @@ final class ConflictWorker implements DocumentLog.Listener {
 
     private static final int MAX_QUERY_COUNT = 10_000;
 
+    /** After so many entries that need no check, a detector follows them if it must, and is otherwise replaced at the next check. */
+    private static final int MAX_UNCHECKED_ENTRY_COUNT = 256;
+
     private final ConflictWorkers workers;
     private final DocumentLog document;
     private final EventLoop loop;
     private final MarkAnnouncer announcer;
+    private final UncheckedEdits uncheckedEdits = new UncheckedEdits();
 
     /** Null until the first round, and after a failure. Only the running round uses it. */
     private @Nullable ConflictChecker checker;
@@ -85,6 +89,14 @@ final class ConflictWorker implements DocumentLog.Listener {
         } else {
             waitingQueries.add(query);
             scheduleRound();
+        }
+    }
+
+    @Override
+    public void onEditCommitted(LogRecord.Edit edit) {
+        uncheckedEdits.addEdit(edit);
+        if (edit.seq() % MAX_UNCHECKED_ENTRY_COUNT == 0 && !document.hasPendingCheck() && canSkipEntries(edit.seq())) {
+            uncheckedEdits.removeThrough(edit.seq() - MAX_UNCHECKED_ENTRY_COUNT / 2);
         }
     }
 
@@ -150,7 +162,11 @@ final class ConflictWorker implements DocumentLog.Listener {
         // Only an entry that needs a check can bring back a disputed character.
         if (document.getCommittedHead().conflicts().reportedSeq() > result.seq()
                 || announcer.hasChanges()
-                || (entryCount > 0 && result.needsEveryEntry())) {
+                || (entryCount > 0
+                        && result.needsEveryEntry()
+                        && (entryCount > MAX_UNCHECKED_ENTRY_COUNT
+                                || result.hasStaleCopies()
+                                || uncheckedEdits.mayChangeConflict(document.getCommittedSeq())))) {
             long intervalNanos = ROUND_INTERVAL_NANOS
                     + INTERVAL_NANOS_PER_CONFLICT * result.conflicts().size();
             return lastRoundNanos + Math.min(intervalNanos, MAX_ROUND_INTERVAL_NANOS) - nowNanos;
@@ -178,13 +194,14 @@ final class ConflictWorker implements DocumentLog.Listener {
                 document.getCommittedHead().conflicts(),
                 document.getLastOriginalsSeq(),
                 workers.activeDocuments.listRecentVersions(document),
+                uncheckedEdits.listEdits(),
                 runningQueries.stream()
                         .map(ConflictQuery::edit)
                         .filter(Objects::nonNull)
                         .toList(),
                 storesState,
                 workers.clusterLevel.getLevel());
-        if (checker != null && canSkipEntries(round)) {
+        if (checker != null && canSkipEntries(round.seq())) {
             checker = null;
         }
         ConflictChecker loaded = checker;
@@ -205,13 +222,13 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     /** Without an open conflict, a new checker that starts at the first entry which needs a check costs less than a long replay. */
-    private boolean canSkipEntries(Round round) {
+    private boolean canSkipEntries(long seq) {
         Result result = lastResult;
         return result != null
                 && result.isStored()
                 && !result.needsEveryEntry()
                 && !result.hasUnstorableDisputes()
-                && round.seq() - result.seq() > ConflictStorage.MAX_UNSTORED_ENTRY_COUNT;
+                && seq - result.seq() > MAX_UNCHECKED_ENTRY_COUNT;
     }
 
     private void checkNextBatch(ConflictChecker loaded, Round round) {
@@ -277,6 +294,7 @@ final class ConflictWorker implements DocumentLog.Listener {
             return;
         }
         setResult(result);
+        uncheckedEdits.setConflicts(result.seq(), result.conflicts());
         announcer.addChanges(result.changedIds());
         if (result.repair() != null) {
             // The copies are marked until the repair is checked, and nobody needs to see that.

@@ -3,10 +3,13 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.conflict.LoggedEdit;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.store.DocumentReader;
+import dev.lattice.store.LogRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,8 +43,8 @@ final class EditBatch {
         this.oldestSeq = afterSeq;
     }
 
-    /** Reads entries through {@code maxSeq}, or fewer. Blocks. */
-    void readEdits(DocumentReader reader, long maxSeq, boolean mayHavePendingChecks) {
+    /** Reads entries through {@code maxSeq}, or fewer, and takes the last from {@code lastEdits}, which end there. Blocks. */
+    void readEdits(DocumentReader reader, List<LogRecord.Edit> lastEdits, long maxSeq, boolean mayHavePendingChecks) {
         long[] lastSeq = {Math.min(maxSeq, afterSeq + MAX_ENTRY_COUNT)};
         Map<Long, Originals> pendingOriginals = new HashMap<>();
         if (mayHavePendingChecks) {
@@ -53,7 +56,7 @@ final class EditBatch {
                 return check.seq() < lastSeq[0];
             });
         }
-        reader.visitEdits(afterSeq, lastSeq[0], (seq, entry, provenance) -> {
+        DocumentReader.EditVisitor visitor = (seq, entry, provenance) -> {
             Originals originals = pendingOriginals.get(seq);
             if (originals != null) {
                 pendingCheckSeqs.add(seq);
@@ -67,7 +70,15 @@ final class EditBatch {
             addCost(edit.user(), editBytes + countRemovedOrFormatted(edit.delta()), findOldestSeq(edit));
             byteCount += editBytes;
             return byteCount < MAX_BYTES;
-        });
+        };
+        long storedSeq = maxSeq - lastEdits.size();
+        if (afterSeq < storedSeq) {
+            reader.visitEdits(afterSeq, Math.min(storedSeq, lastSeq[0]), visitor);
+        }
+        while (getLastSeq() >= storedSeq && getLastSeq() < lastSeq[0] && byteCount < MAX_BYTES) {
+            LogRecord.Edit edit = lastEdits.get((int) (getLastSeq() - storedSeq));
+            visitor.visitEdit(edit.seq(), Entry.readFrom(new ByteReader(edit.entry())), edit.provenance());
+        }
     }
 
     /** Charges {@code user} for {@code cost}, and for a replay from version {@code namedSeq}. */

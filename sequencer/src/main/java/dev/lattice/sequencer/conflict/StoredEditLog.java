@@ -44,10 +44,12 @@ public record StoredEditLog(DocumentReader reader, List<DocumentVersion> version
     @Override
     public void visitEdits(long afterSeq, long lastSeq, Consumer<LoggedEdit> visitor) {
         long batchAfterSeq = batch.isEmpty() ? lastSeq : batch.get(0).seq() - 1;
-        reader.visitEdits(afterSeq, Math.min(lastSeq, batchAfterSeq), (seq, entry, provenance) -> {
-            visitor.accept(decodeEdit(seq, entry, provenance, provenance.originals()));
-            return true;
-        });
+        if (afterSeq < Math.min(lastSeq, batchAfterSeq)) {
+            reader.visitEdits(afterSeq, Math.min(lastSeq, batchAfterSeq), (seq, entry, provenance) -> {
+                visitor.accept(decodeEdit(seq, entry, provenance, provenance.originals()));
+                return true;
+            });
+        }
         for (long seq = Math.max(afterSeq, batchAfterSeq) + 1; seq <= lastSeq; seq++) {
             visitor.accept(batch.get((int) (seq - batchAfterSeq - 1)));
         }

@@ -1,18 +1,26 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.conflict.RecentRanges;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.store.ClientKey;
 import dev.lattice.store.LogRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what one document logs beside each entry, and whether that entry needs a conflict check. */
 final class EditRecorder {
+    private static final int MAX_RANGE_COUNT = 128;
     private final DocumentLog log;
     private final ClusterLevel clusterLevel;
-    private final RecentChanges recentChanges;
+    private final RecentRanges<ClientKey> recentRanges;
+    private @Nullable ClientKey lastClient;
+
+    /** No entry after this one is from another client than {@link #lastClient}. */
+    private long otherClientSeq;
 
     /** An edit that has not seen this entry may touch characters which it has moved away. */
     private long lastMoveSeq;
@@ -20,7 +28,7 @@ final class EditRecorder {
     EditRecorder(DocumentLog log, ClusterLevel clusterLevel) {
         this.log = log;
         this.clusterLevel = clusterLevel;
-        this.recentChanges = new RecentChanges(log.getAssignedSeq());
+        this.recentRanges = new RecentRanges<>(log.getAssignedSeq());
     }
 
     /** Returns the record of {@code accepted} as the next entry, which the caller must append. */
@@ -39,14 +47,24 @@ final class EditRecorder {
                 && delta.getInsertedLength() > 1
                 && (log.getCommittedHead().conflicts().hasHadConflicts() || log.hasPendingCheck());
         boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
-        boolean isConcurrent =
-                !isOnlyAuthor && recentChanges.hasOtherClientAfter(submission.client(), declaration.seenSeq());
+        if (!submission.client().equals(lastClient)) {
+            otherClientSeq = seq - 1;
+            lastClient = submission.client();
+        }
+        boolean isConcurrent = !isOnlyAuthor && declaration.seenSeq() < otherClientSeq;
         lastMoveSeq = hasReferences || mayReturnDispute ? seq : lastMoveSeq;
-        boolean isLocal =
-                declaration.seenSeq() >= lastMoveSeq && !accepted.isTrimmed() && delta.getFormattedLength() == 0;
+        boolean isLocal = declaration.seenSeq() >= lastMoveSeq
+                && !accepted.isTrimmed()
+                && RecentRanges.isLocal(
+                        delta,
+                        (start, end) -> accepted.content().createSnapshot().getText(start, end));
         boolean mayCollide = isConcurrent
-                && (!isLocal || recentChanges.hasNearChange(submission.client(), declaration.seenSeq(), delta));
-        recentChanges.addEntry(submission.client(), seq, delta, isLocal);
+                && (!isLocal || recentRanges.hasNearChange(submission.client(), declaration.seenSeq(), delta));
+        if (isLocal) {
+            recentRanges.addEntry(submission.client(), seq, delta, MAX_RANGE_COUNT);
+        } else {
+            recentRanges.addUnknownEntry(seq);
+        }
 
         Provenance provenance = Provenance.NONE;
         if (isDeclared) {

@@ -33,6 +33,9 @@ public final class DocumentLog {
         /** {@link #areEditsHeld} has become false. */
         default void onEditsReleased() {}
 
+        /** Precedes {@link #onCommitted}, and must not use the document. */
+        default void onEditCommitted(LogRecord.Edit edit) {}
+
         /** {@link #getCommittedSeq} may have advanced. */
         default void onCommitted() {}
 
@@ -358,6 +361,9 @@ public final class DocumentLog {
         uncommittedCount--;
         if (record instanceof LogRecord.Numbered numbered) {
             uncommittedBytes -= numbered.entry().length;
+        }
+        if (record instanceof LogRecord.Edit edit) {
+            listeners.forEach(listener -> listener.onEditCommitted(edit));
         }
         boolean isFirst = !hasUnannouncedCommit;
         hasUnannouncedCommit = true;
