@@ -51,7 +51,7 @@ public final class ConflictDetector {
 
     private long replayedHeapBytes;
 
-    /** The window has the versions that the entries after this one name, within the margin. */
+    /** An edit that names an earlier version extends the window. It exceeds the base if the margin was shortened. */
     private long coveredSeq;
 
     ConflictDetector(EditLog log, Checkpoint checkpoint, long seq, int maxReplayCount, int replayMarginCount) {
@@ -160,21 +160,34 @@ public final class ConflictDetector {
         extendWindow(log, Math.max(Math.max(1, minSeq), checker.moves.findOldestCopySeq(edit.delta())));
     }
 
-    /** The window at least doubles, so all replays together cost at most twice the last one. */
+    /** The window at least doubles, so all replays together cost at most twice the last one, unless it ends at a cached version. */
     private void extendWindow(EditLog log, long oldestSeq) {
+        if (oldestSeq >= coveredSeq) {
+            return;
+        }
         long baseSeq = checker.window.baseSeq;
-        long[] neededSeq = {oldestSeq < baseSeq ? oldestSeq - replayMarginCount : baseSeq};
-        if (oldestSeq < coveredSeq && getSeq() - oldestSeq < replayMarginCount) {
-            // In a quiet document the whole margin would reach behind the versions that are in memory.
-            neededSeq[0] = oldestSeq;
-            log.visitEdits(oldestSeq, getSeq(), edit -> neededSeq[0] = Math.min(neededSeq[0], findOldestSeq(edit)));
-            neededSeq[0] = Math.max(neededSeq[0], oldestSeq - replayMarginCount);
+        long doubledSeq = Math.max(2 * baseSeq - getSeq(), getSeq() - maxReplayCount);
+        long newBaseSeq = Math.max(1, Math.min(oldestSeq - replayMarginCount, doubledSeq));
+        long cachedSeq = log.getOldestCachedSeq();
+        if (newBaseSeq < cachedSeq && cachedSeq <= oldestSeq && hasScreens(log, cachedSeq, oldestSeq)) {
+            // In a quiet document, the margin would cost the read of a snapshot.
+            if (cachedSeq < baseSeq) {
+                replayWindow(log, cachedSeq);
+            }
+            coveredSeq = oldestSeq;
+        } else {
+            replayWindow(log, newBaseSeq);
         }
-        coveredSeq = Math.min(coveredSeq, oldestSeq);
-        if (neededSeq[0] < baseSeq) {
-            long doubledSeq = Math.max(2 * baseSeq - getSeq(), getSeq() - maxReplayCount);
-            replayWindow(log, Math.max(1, Math.min(neededSeq[0], doubledSeq)));
-        }
+    }
+
+    /** Returns whether no entry within the margin after {@code afterSeq} names a version before {@code baseSeq}. */
+    private boolean hasScreens(EditLog log, long baseSeq, long afterSeq) {
+        boolean[] hasScreens = {true};
+        log.visitEdits(
+                afterSeq,
+                Math.min(getSeq(), afterSeq + replayMarginCount),
+                edit -> hasScreens[0] &= findOldestSeq(edit) >= baseSeq);
+        return hasScreens[0];
     }
 
     private void replayWindow(EditLog log, long baseSeq) {
@@ -192,7 +205,7 @@ public final class ConflictDetector {
         checker = replay;
         store = new DisputeStore(replay.window, replay.disputes, checkpoint);
         replayedHeapBytes = replay.estimateHeapBytes();
-        coveredSeq = Math.max(coveredSeq, baseSeq);
+        coveredSeq = baseSeq;
     }
 
     /** Returns the conflicts of version {@link #getSeq}, in order. A conflict gets a new ID when a later dispute joins it. */

@@ -282,11 +282,35 @@ final class WrittenText {
         boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 ? fragment.ids().getLength() < 3 && !hunk.getEdit().isTyping
                 : !hunk.getEdit().isTyping || hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin));
-        if (!hasUncheckedEnd || hunk.action.screenSeq() <= hunk.action.seenSeq()) {
+        if (!hasUncheckedEnd || !adjoinsUnseenText(fragment)) {
             return false;
         }
         seenHashes = seenHashes == null ? listScreenHashes(true) : seenHashes;
         return !seenHashes.contains(fragment.hash());
+    }
+
+    private boolean adjoinsUnseenText(Fragment fragment) {
+        if (hunk.action.screenSeq() <= hunk.action.seenSeq()) {
+            return false;
+        }
+        IdRope screen = window.getScreen(hunk.getEdit());
+        int length = fragment.marked().getLength();
+        for (int index : listEnds(hunk.screenIndex, hunk.screenIndex + hunk.inserted.getLength())) {
+            int start = Math.max(0, index - Fragments.LONG_RADIUS);
+            int offset = screen.slice(start, index + Fragments.LONG_RADIUS)
+                    .indexOf(fragment.marked().getFirstId());
+            IdList context = offset < 0
+                    ? IdList.EMPTY
+                    : screen.slice(
+                            start + offset - WordBoundaries.CONTEXT_LENGTH,
+                            start + offset + length + WordBoundaries.CONTEXT_LENGTH);
+            if (window.selectSeen(context, hunk.getEdit(), hunk.action.seenSeq())
+                            .getLength()
+                    < context.getLength()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the fragments around the hunk on its screen, which with {@code hidesUnseen} lacks the text that its author has not seen. */

@@ -42,6 +42,16 @@ class SeveralClientsTest {
     }
 
     @Test
+    void marksNoLongWordBecauseOfUnseenTextElsewhere() {
+        var log = new MemoryLog("See  now.\nEnd\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        log.appendEdit("alice", Delta.insertAt(10, "The "), null);
+        log.appendEdit("bob", Delta.insertAt(4, "x".repeat(50)), Declaration.createPlain(2, 1, null));
+
+        assertThat(formatHead(log, detector)).doesNotContain("[");
+    }
+
+    @Test
     void marksTheLineBreakThatTakesALineFormatFromACallerWithoutProofOfItsBase() {
         var log = new MemoryLog("Fees\n");
         ConflictDetector detector = ConflictDetector.create(log, 1);

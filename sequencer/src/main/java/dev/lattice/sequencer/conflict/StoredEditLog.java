@@ -42,6 +42,11 @@ public record StoredEditLog(DocumentReader reader, List<DocumentVersion> version
     }
 
     @Override
+    public long getOldestCachedSeq() {
+        return versions.isEmpty() ? Long.MAX_VALUE : versions.get(0).seq();
+    }
+
+    @Override
     public void visitEdits(long afterSeq, long lastSeq, Consumer<LoggedEdit> visitor) {
         long batchAfterSeq = batch.isEmpty() ? lastSeq : batch.get(0).seq() - 1;
         if (afterSeq < Math.min(lastSeq, batchAfterSeq)) {
