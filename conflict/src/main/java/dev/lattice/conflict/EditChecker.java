@@ -112,7 +112,10 @@ final class EditChecker {
         if (!sources.isEmpty()) {
             distantEdits.addReturn();
         }
-        distantEdits.addEntry(edit, isLocal && (action == null || action.isKnown()));
+        // The log lacks the part of a format that another client has set first.
+        boolean isInExtent =
+                isPlain || (action != null && action.hunks().stream().allMatch(hunk -> hunk.formatted.isEmpty()));
+        distantEdits.addEntry(edit, isLocal && isInExtent && (action == null || action.isKnown()));
         if (action == null) {
             return;
         }

@@ -276,12 +276,15 @@ final class WrittenText {
 
     /**
      * Returns whether only text that the author has not seen delimits {@code fragment}. All newlines are alike, so a triple does not tell
-     * whether its newline was seen. Keys may meet such a newline, and such text may end the word that they type.
+     * whether its newline was seen. Keys may meet such a newline, and such text may end a word that is being typed or that returns.
      */
     private boolean dependsOnUnseenText(Fragment fragment) {
         boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 ? fragment.ids().getLength() < 3 && !hunk.getEdit().isTyping
-                : !hunk.getEdit().isTyping || hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin));
+                : !hunk.hasReturned()
+                        && (!hunk.getEdit().isTyping
+                                || (hunk.inserted.isEmpty()
+                                        && hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin))));
         if (!hasUncheckedEnd || !adjoinsUnseenText(fragment)) {
             return false;
         }
