@@ -35,6 +35,7 @@ final class DisputeStore {
     /** The runs whose address precedes the window. */
     private final List<Run> oldRuns = new ArrayList<>();
 
+    private List<DisputedRun> presentRuns = List.of();
     private List<Passage> passages = List.of();
     /** Those of {@link #passages}, once they are read. */
     private @Nullable List<OpenConflict> conflicts;
@@ -97,8 +98,8 @@ final class DisputeStore {
 
     List<Passage> listPassages() {
         if (listedSeq != window.getHeadSeq() || listedRevision != disputes.getRevision()) {
-            passages =
-                    new Passages(window, disputes, window.getHead(), storedWordings).listPassages(locator.listRuns());
+            presentRuns = locator.listRuns();
+            passages = new Passages(window, disputes, window.getHead(), storedWordings).listPassages(presentRuns);
             conflicts = null;
             listedSeq = window.getHeadSeq();
             listedRevision = disputes.getRevision();
@@ -248,7 +249,7 @@ final class DisputeStore {
     Checkpoint createCheckpoint(long forgottenSeq) {
         long seq = window.getHeadSeq();
         List<Run> runs = new ArrayList<>(oldRuns);
-        List<DisputedRun> presentRuns = locator.listRuns();
+        listPassages();
         if (presentRuns.size() <= MAX_PRESENT_RUN_COUNT) {
             presentRuns.forEach(run -> runs.add(new Run(
                     Kind.OPEN, seq, run.index(), run.length(), run.dispute().moveRun(run.startId(), 0))));
@@ -274,7 +275,7 @@ final class DisputeStore {
     /** Adds the runs of {@code kind}, apart from the present open ones. */
     private void addRuns(Kind kind, List<Run> runs) {
         IdMap<Dispute> map = getRuns(kind);
-        map.visitAll((runStartId, runEndId, dispute) -> window.removals.visitRuns(
+        map.visitUnordered((runStartId, runEndId, dispute) -> window.removals.visitRuns(
                 IdList.fromRun(runStartId, (int) (runEndId - runStartId)), (startId, endId, removal) -> {
                     if (dispute != null && removal != null && removal.isAbsent()) {
                         runs.add(new Run(

@@ -68,6 +68,14 @@ final class IdMap<V> {
         }
     }
 
+    /** Like {@link #visitAll}, in any order and in half of the time. */
+    void visitUnordered(RunVisitor<V> visitor) {
+        work.addUnits(runCount);
+        runsByOrigin
+                .values()
+                .forEach(runs -> runs.forEach((startId, run) -> visitor.visitRun(startId, run.endId, run.value)));
+    }
+
     /** Visits all of {@code ids} in their order, also those without a value. */
     void visitRuns(IdList ids, RunVisitor<V> visitor) {
         for (int index = 0; index < ids.getRunCount(); index++) {
