@@ -133,7 +133,14 @@ final class Disputes {
     void addCopy(Repetition repetition, boolean inheritsDisputes) {
         long offset = repetition.copyStartId() - repetition.startId();
         copyOffsets.updateRuns(repetition.getOriginal(), (startId, endId, old) -> offset);
-        runs.visitRuns(inheritsDisputes ? repetition.getOriginal() : IdList.EMPTY, (startId, endId, dispute) -> {
+        if (inheritsDisputes) {
+            inheritDisputes(repetition);
+        }
+    }
+
+    void inheritDisputes(Repetition repetition) {
+        long offset = repetition.copyStartId() - repetition.startId();
+        runs.visitRuns(repetition.getOriginal(), (startId, endId, dispute) -> {
             if (dispute != null) {
                 addDispute(
                         IdList.fromRun(startId + offset, (int) (endId - startId)),

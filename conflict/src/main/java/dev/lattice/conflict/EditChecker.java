@@ -119,7 +119,7 @@ final class EditChecker {
         if (action == null) {
             return;
         }
-        derivedCopies.forEach(copy -> disputes.addCopy(copy, true));
+        derivedCopies.forEach(disputes::inheritDisputes);
         List<Repetition> duplicates = selectDuplicates(identities.repetitions, action, mode);
         for (DeclaredAction original : actions.readOriginals(logged, edit)) {
             if (original.action().edit() == edit) {

@@ -10,7 +10,6 @@ import dev.lattice.protocol.Declaration.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +119,8 @@ final class UndeclaredMoves {
     /**
      * Returns the sources of the inserts of {@code edit}, which is started and not finished, and records those that have none.
      *
-     * @param copies gets the inserts that repeat the cut of another user, who may still paste it too
+     * @param copies gets the inserts that repeat marked words, or the marked cut of another user. They get new IDs, because a replay does
+     *     not know the marks, and must give the same IDs
      */
     List<Source> deriveSources(Edit edit, LoggedEdit logged, List<Repetition> copies) {
         List<Source> sources = new ArrayList<>(0);
@@ -136,23 +136,18 @@ final class UndeclaredMoves {
                 sources.add(new Source(offset, false, Address.inVersion(equal.seq, equal.index, text.length())));
                 continue;
             }
-            int sourceCount = sources.size();
-            for (Part deletion : disputes.isEmpty() ? List.<Part>of() : deletions.listRecentParts(edit)) {
-                for (Match match : matchMarkedWords(deletion.ids, deletion.edit.seq, text, deletion.edit == edit)) {
-                    var address = Address.inVersion(deletion.seq, deletion.index + match.deletedOffset, match.length);
-                    sources.add(new Source(offset + match.insertedOffset, false, address));
-                }
+            IdList ids = IdList.fromRun(Window.createId(edit.seq, offset), text.length());
+            var insert = new Part(edit, edit.seq, change.resultIndex(), ids);
+            inserts.addPart(insert, text);
+            if (equal != null && window.readText(equal.ids, 0).equals(text)) {
+                addCopies(equal.ids, insert, new Match(0, 0, text.length()), copies);
+                continue;
             }
-            if (sources.size() == sourceCount) {
-                IdList ids = IdList.fromRun(Window.createId(edit.seq, offset), text.length());
-                var insert = new Part(edit, edit.seq, change.resultIndex(), ids);
-                inserts.addPart(insert, text);
-                if (equal != null && window.readText(equal.ids, 0).equals(text)) {
-                    addCopies(equal.ids, insert, new Match(0, 0, text.length()), copies);
-                }
+            for (Part deletion : disputes.isEmpty() ? List.<Part>of() : deletions.listRecentParts(edit)) {
+                matchMarkedWords(deletion.ids, deletion.edit.seq, text, deletion.edit == edit)
+                        .forEach(match -> addCopies(deletion.ids, insert, match, copies));
             }
         }
-        sources.sort(Comparator.comparingInt(Source::insertOffset));
         return sources;
     }
 
@@ -163,7 +158,7 @@ final class UndeclaredMoves {
                 : declaration.firstReadableSeq();
     }
 
-    /** Prefers a deletion at the position of {@code change}, then the latest of its user, and then the latest of another. */
+    /** Prefers a deletion of its user at the position of {@code change}, then the latest of that user, and then the latest of another. */
     private @Nullable Part findEqualDeletion(Edit edit, Change change, String text, long readableSeq) {
         long successorId = window.getHead()
                 .slice(change.getEndIndex(), change.getEndIndex() + 1)
@@ -171,8 +166,8 @@ final class UndeclaredMoves {
         Part best = null;
         for (Part deletion : deletions.listEqualParts(text)) {
             Removal removal = window.removals.get(deletion.ids.getLastId());
-            boolean isAtPosition = removal != null && removal.successorId() == successorId;
             boolean isOwn = deletion.hasUserOf(edit);
+            boolean isAtPosition = isOwn && removal != null && removal.successorId() == successorId;
             boolean isBetter = best == null || isAtPosition || (isOwn && !best.hasUserOf(edit));
             if (isBetter
                     && (searchedLength += deletion.ids.getRunCount()) <= MAX_SEARCHED_LENGTH
