@@ -18,6 +18,7 @@ final class FakeConnection implements ClientConnection {
     final ConnectionListener listener;
     boolean closed;
     boolean stallsAfterSend;
+    boolean retransmitsPromptly = true;
     private boolean writable = true;
 
     @SuppressWarnings("NullAway") // The core only stores the connection.
@@ -58,6 +59,11 @@ final class FakeConnection implements ClientConnection {
     @Override
     public boolean isWritable() {
         return writable && !closed;
+    }
+
+    @Override
+    public boolean retransmitsPromptly() {
+        return retransmitsPromptly;
     }
 
     @Override

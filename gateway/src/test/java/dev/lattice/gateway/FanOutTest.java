@@ -145,7 +145,7 @@ class FanOutTest {
         }
 
         assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
-                .isEqualTo(new ServerMessage.Heartbeat(2, 1_800, true, 1234));
+                .isEqualTo(new ServerMessage.Heartbeat(2, 4_000, true, 1234));
     }
 
     @Test
@@ -155,10 +155,27 @@ class FanOutTest {
         commitInserts(10, 900);
         assertThat(alice.received.getAll(ServerMessage.Heartbeat.class)).hasSize(1);
         fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Checksum(id, 11, 1234));
-        fixture.runMillis(910);
+        fixture.runMillis(3_110);
 
         assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
-                .isEqualTo(new ServerMessage.Heartbeat(11, 1_800, true, 1234));
+                .isEqualTo(new ServerMessage.Heartbeat(11, 4_000, true, 1234));
+    }
+
+    @Test
+    void shortensIntervalWhileReaderWithRetransmissionBackoffIsPresent() {
+        FakeConnection direct = fixture.openEditor("alice");
+        FakeConnection proxied = fixture.startOpen(fixture.createEditorToken("bob"));
+        proxied.retransmitsPromptly = false;
+
+        fixture.runMillis(3_650);
+        proxied.disconnect();
+        fixture.runMillis(1_800);
+
+        assertThat(proxied.received.getAll(ServerMessage.Heartbeat.class))
+                .map(ServerMessage.Heartbeat::intervalMillis)
+                .containsExactly(1_800, 1_800, 1_800);
+        assertThat(direct.received.getLast(ServerMessage.Heartbeat.class).intervalMillis())
+                .isEqualTo(4_000);
     }
 
     @Test
@@ -170,7 +187,7 @@ class FanOutTest {
 
         assertThat(alice.received.getAll(ServerMessage.Heartbeat.class))
                 .map(ServerMessage.Heartbeat::intervalMillis)
-                .containsExactly(1_800, 500, 1_800);
+                .containsExactly(4_000, 500, 4_000);
     }
 
     private void commitInserts(int editCount, int intervalMillis) {

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request, from its head to its response. The body is read only after the token has been accepted. */
 final class HttpExchange {
+    private static final List<String> PROXY_HEADERS = List.of("Forwarded", "X-Forwarded-For", "Via");
+
     private static final String API_PREFIX = "/v1/";
 
     private final Worker worker;
@@ -139,11 +141,14 @@ final class HttpExchange {
 
     private void openStream(String documentId) {
         HttpApi.requireValidDocumentId(documentId);
+        boolean isProxied = PROXY_HEADERS.stream().anyMatch(head.headers()::contains);
         if (head.method().equals(HttpMethod.POST)) {
-            connection.upgradeAfterRequest(channel -> HttpStream.install(worker, channel, documentId, allowedOrigin));
+            connection.upgradeAfterRequest(
+                    channel -> HttpStream.install(worker, channel, isProxied, documentId, allowedOrigin));
         } else {
             byte[] response = WebSocketHandshake.createResponse(head);
-            connection.upgradeAfterRequest(channel -> WebSocketHandler.install(worker, channel, documentId, response));
+            connection.upgradeAfterRequest(
+                    channel -> WebSocketHandler.install(worker, channel, isProxied, documentId, response));
         }
     }
 

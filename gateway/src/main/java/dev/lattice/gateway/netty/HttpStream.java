@@ -32,15 +32,20 @@ final class HttpStream extends ChannelInboundHandlerAdapter {
     /** A stream, like a WebSocket, holds one incomplete large message at most. */
     private boolean receivingLargeBody;
 
-    private HttpStream(Worker worker, SocketChannel channel, String documentId) {
+    private HttpStream(Worker worker, SocketChannel channel, boolean isProxied, String documentId) {
         this.worker = worker;
-        output = new WebSocketOutput(channel, worker.frameBuffer(), this::handleWritable);
+        output = new WebSocketOutput(channel, worker.frameBuffer(), isProxied, this::handleWritable);
         listener = worker.core().acceptConnection(documentId, output);
     }
 
     /** Takes over {@code channel}, and starts the response. The caller then removes the HTTP handlers. */
-    static void install(Worker worker, SocketChannel channel, String documentId, @Nullable String allowedOrigin) {
-        var stream = new HttpStream(worker, channel, documentId);
+    static void install(
+            Worker worker,
+            SocketChannel channel,
+            boolean isProxied,
+            String documentId,
+            @Nullable String allowedOrigin) {
+        var stream = new HttpStream(worker, channel, isProxied, documentId);
         stream.key = worker.httpStreams().addStream(stream);
         channel.pipeline().addLast("stream", stream);
         // The gateway reads no credentials. A browser that includes them takes the connection from a separate pool.

@@ -41,16 +41,17 @@ final class WebSocketHandler extends ChannelInboundHandlerAdapter {
     /** What the decoder and the aggregator hold of the next message, too low by at most one read. */
     private int bufferedBytes;
 
-    private WebSocketHandler(Worker worker, SocketChannel channel, String documentId) {
+    private WebSocketHandler(Worker worker, SocketChannel channel, boolean isProxied, String documentId) {
 
-        output = new WebSocketOutput(channel, worker.frameBuffer(), this::handleWritable);
+        output = new WebSocketOutput(channel, worker.frameBuffer(), isProxied, this::handleWritable);
         listener = worker.core().acceptConnection(documentId, output);
         reservation = new Reservation(worker.budget(), listener::getUser);
     }
 
     /** Adds the WebSocket handlers, and sends {@code handshakeResponse}. The caller then removes the HTTP handlers. */
-    static void install(Worker worker, SocketChannel channel, String documentId, byte[] handshakeResponse) {
-        var handler = new WebSocketHandler(worker, channel, documentId);
+    static void install(
+            Worker worker, SocketChannel channel, boolean isProxied, String documentId, byte[] handshakeResponse) {
+        var handler = new WebSocketHandler(worker, channel, isProxied, documentId);
         // Explicit names spare the pipeline a search for unused ones.
         channel.pipeline()
                 .addLast("limiter", handler.new InputLimiter())

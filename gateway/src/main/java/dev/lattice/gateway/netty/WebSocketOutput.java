@@ -1,6 +1,7 @@
 package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.stream.ClientConnection;
+import dev.lattice.runtime.netty.NettyTransport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
@@ -24,17 +25,23 @@ final class WebSocketOutput implements ClientConnection {
     /** Closing with unread input resets the connection, which could discard the last message before the client reads it. */
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
+    private static final int MAX_RETRANSMISSION_MILLIS = 1_000;
+
     private final SocketChannel channel;
     private final @Nullable Socket directSocket;
     private final FrameBuffer frameBuffer;
     private final Runnable onWritable;
+    private final boolean retransmitsPromptly;
     private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(1);
     /** Netty holds a chunk. Nothing may be written past it. */
     private boolean writing;
 
     private boolean closed;
 
-    WebSocketOutput(SocketChannel channel, FrameBuffer frameBuffer, Runnable onWritable) {
+    /** @param isProxied whether a proxy has the TCP connection to the client, whose options this gateway cannot set */
+    WebSocketOutput(SocketChannel channel, FrameBuffer frameBuffer, boolean isProxied, Runnable onWritable) {
+        retransmitsPromptly =
+                !isProxied && NettyTransport.tryLimitRetransmissionTimeout(channel, MAX_RETRANSMISSION_MILLIS);
         this.channel = channel;
         this.frameBuffer = frameBuffer;
         this.onWritable = onWritable;
@@ -71,6 +78,11 @@ final class WebSocketOutput implements ClientConnection {
     @Override
     public boolean isWritable() {
         return !writing && !closed;
+    }
+
+    @Override
+    public boolean retransmitsPromptly() {
+        return retransmitsPromptly;
     }
 
     @Override

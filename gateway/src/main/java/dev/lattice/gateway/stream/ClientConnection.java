@@ -11,6 +11,9 @@ public interface ClientConnection {
     /** Returns false while earlier messages wait for the socket, and after closing. */
     boolean isWritable();
 
+    /** Returns whether what was lost in a partition is sent again within a second of its end. */
+    boolean retransmitsPromptly();
+
     /** Closes the connection after the queued messages. The listener receives no further call. */
     void close();
 }

@@ -149,7 +149,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     void addReader(StreamReader reader) {
         fanOut.addReader(reader);
-        heartbeats.handleReader();
+        heartbeats.handleReader(reader);
         presence.addReader(reader);
     }
 

@@ -12,11 +12,15 @@ import java.util.concurrent.TimeUnit;
 final class Heartbeats extends TimerWheel.Task {
     private static final int SHORT_INTERVAL_MILLIS = 500;
 
+    /** With a client's margin of 1.5 s and a reconnection, an idle reader leaves a vanished gateway within 7 s. */
+    private static final int LONG_INTERVAL_MILLIS = 4_000;
+
     /**
+     * The long interval for a connection that does not retransmit promptly.
      * After a partition, TCP can wait as long again before it retransmits. A reader is then stale for up to half of
      * this time plus its margin of 1.5 s and a reconnection, which must stay below the 2 s of promise 3.
      */
-    private static final int LONG_INTERVAL_MILLIS = 1_800;
+    private static final int BACKOFF_INTERVAL_MILLIS = 1_800;
 
     /** Spreads the writes of documents that were opened together. */
     private static final int JITTER_MILLIS = 250;
@@ -28,6 +32,9 @@ final class Heartbeats extends TimerWheel.Task {
 
     private final StreamContext context;
     private final DocumentStream stream;
+    /** The shortest long interval that a reader has been promised. */
+    private int longIntervalMillis = LONG_INTERVAL_MILLIS;
+
     private long flushCountSincePause;
     private long shortDeadlineNanos = NEVER;
     private long longDeadlineNanos = NEVER;
@@ -39,9 +46,15 @@ final class Heartbeats extends TimerWheel.Task {
         this.stream = stream;
     }
 
-    void handleReader() {
-        if (longDeadlineNanos == NEVER) {
+    void handleReader(StreamReader reader) {
+        boolean isShortened = !reader.retransmitsPromptly() && longIntervalMillis != BACKOFF_INTERVAL_MILLIS;
+        if (isShortened) {
+            longIntervalMillis = BACKOFF_INTERVAL_MILLIS;
+        }
+        if (longDeadlineNanos == NEVER || isShortened) {
+            long previousDeadlineNanos = longDeadlineNanos;
             restartLongInterval(context.loop().getNanoTime());
+            longDeadlineNanos = Math.min(longDeadlineNanos, previousDeadlineNanos);
             context.wheel().schedule(this, longDeadlineNanos);
         }
     }
@@ -63,7 +76,7 @@ final class Heartbeats extends TimerWheel.Task {
     byte[] encodeHeartbeat(long seq) {
         // A copy of an earlier version may hold the placeholders of an EntryMask.
         boolean hasChecksum = seq == checksumSeq && seq == stream.getHeadSeq();
-        int intervalMillis = isBusy() ? SHORT_INTERVAL_MILLIS : LONG_INTERVAL_MILLIS;
+        int intervalMillis = isBusy() ? SHORT_INTERVAL_MILLIS : longIntervalMillis;
         return new ServerMessage.Heartbeat(seq, intervalMillis, hasChecksum, hasChecksum ? checksum : 0).toBytes();
     }
 
@@ -85,6 +98,7 @@ final class Heartbeats extends TimerWheel.Task {
             // A timer that renewed itself would retain a closed document forever.
             flushCountSincePause = 0;
             longDeadlineNanos = NEVER;
+            longIntervalMillis = LONG_INTERVAL_MILLIS;
         } else {
             context.wheel().schedule(this, Math.min(shortDeadlineNanos, longDeadlineNanos));
         }
@@ -96,6 +110,11 @@ final class Heartbeats extends TimerWheel.Task {
 
     /** Without {@code isDueForAll}, serves only the readers for which EDITS implies the short interval. */
     private void sendHeartbeats(boolean isDueForAll) {
+        if (isDueForAll
+                && longIntervalMillis == BACKOFF_INTERVAL_MILLIS
+                && stream.getReaders().stream().allMatch(StreamReader::retransmitsPromptly)) {
+            longIntervalMillis = LONG_INTERVAL_MILLIS;
+        }
         long flushedSeq = stream.getFlushedSeq();
         byte[] shared = encodeHeartbeat(flushedSeq);
         for (StreamReader reader : stream.getReaders()) {
@@ -108,7 +127,7 @@ final class Heartbeats extends TimerWheel.Task {
 
     private void restartLongInterval(long nowNanos) {
         longDeadlineNanos = computeDeadlineNanos(
-                nowNanos, LONG_INTERVAL_MILLIS - context.loop().getRandom().nextInt(JITTER_MILLIS));
+                nowNanos, longIntervalMillis - context.loop().getRandom().nextInt(JITTER_MILLIS));
     }
 
     private static long computeDeadlineNanos(long nowNanos, int delayMillis) {

@@ -107,6 +107,10 @@ final class StreamReader {
         return !lagging && isWritable();
     }
 
+    boolean retransmitsPromptly() {
+        return connection.retransmitsPromptly();
+    }
+
     boolean isSendingSnapshot() {
         return snapshot != null;
     }

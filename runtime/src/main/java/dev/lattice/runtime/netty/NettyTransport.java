@@ -2,6 +2,7 @@ package dev.lattice.runtime.netty;
 
 import dev.lattice.runtime.Link.SegmentCounts;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -13,6 +14,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,6 +23,10 @@ import java.nio.ByteOrder;
 public final class NettyTransport {
     /** {@code getsockopt(IPPROTO_TCP, TCP_INFO)}. Netty's {@code EpollTcpInfo} ends before two of the fields below. */
     private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("LATTICE_TCP_INFO", 6, 11, 220);
+
+    /** {@code setsockopt(IPPROTO_TCP, TCP_RTO_MAX_MS)}, from Linux 6.15. */
+    private static final IntegerUnixChannelOption TCP_RTO_MAX_MS =
+            new IntegerUnixChannelOption("LATTICE_TCP_RTO_MAX_MS", 6, 44);
 
     // Offsets in Linux's struct tcp_info.
     private static final int TOTAL_RETRANS_OFFSET = 100;
@@ -54,6 +60,15 @@ public final class NettyTransport {
 
     static IoHandlerFactory createIoHandlerFactory() {
         return isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    /** Caps the backoff of TCP's retransmissions at {@code maxMillis}, at least 1,000. Returns false without kernel support. */
+    public static boolean tryLimitRetransmissionTimeout(SocketChannel channel, int maxMillis) {
+        try {
+            return isEpoll() && channel.config().setOption(TCP_RTO_MAX_MS, maxMillis);
+        } catch (ChannelException exception) {
+            return false;
+        }
     }
 
     /**

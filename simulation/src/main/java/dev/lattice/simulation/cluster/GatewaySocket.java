@@ -49,6 +49,11 @@ final class GatewaySocket implements LinkListener, ClientConnection {
     }
 
     @Override
+    public boolean retransmitsPromptly() {
+        return true;
+    }
+
+    @Override
     public boolean isWritable() {
         return link.isWritable();
     }
