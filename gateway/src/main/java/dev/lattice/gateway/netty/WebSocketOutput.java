@@ -4,6 +4,7 @@ import dev.lattice.gateway.stream.ClientConnection;
 import dev.lattice.runtime.netty.NettyTransport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
@@ -12,12 +13,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending half of a WebSocket. On a plain epoll socket a message is one system call on the loop's shared
- * {@link FrameBuffer}, with no pipeline and no allocation. What the socket does not take at once, and everything under
- * TLS or NIO, goes through Netty one chunk at a time, so a slow reader holds one chunk and references to shared arrays.
+ * The sending half of a WebSocket. On an epoll socket a message is one system call on the loop's shared
+ * {@link FrameBuffer}, after its encryption if there is TLS, and bypasses the pipeline. What the socket does not take at
+ * once, and everything under NIO, goes through Netty one chunk at a time, so a slow reader holds one chunk and
+ * references to shared arrays.
  */
 final class WebSocketOutput implements ClientConnection {
     private static final int CHUNK_BYTES = 64 << 10;
@@ -29,6 +32,10 @@ final class WebSocketOutput implements ClientConnection {
 
     private final SocketChannel channel;
     private final @Nullable Socket directSocket;
+    private final @Nullable SSLEngine tlsEngine;
+    /** Holds the records that the TLS handler itself has written, such as a key update, while the socket is full. */
+    private final ChannelOutboundBuffer outboundBuffer;
+
     private final FrameBuffer frameBuffer;
     private final Runnable onWritable;
     private final boolean retransmitsPromptly;
@@ -45,8 +52,10 @@ final class WebSocketOutput implements ClientConnection {
         this.channel = channel;
         this.frameBuffer = frameBuffer;
         this.onWritable = onWritable;
-        boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
-        directSocket = !isEncrypted && channel instanceof UnixChannel unixChannel ? (Socket) unixChannel.fd() : null;
+        SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+        tlsEngine = tlsHandler == null ? null : tlsHandler.engine();
+        outboundBuffer = channel.unsafe().outboundBuffer();
+        directSocket = channel instanceof UnixChannel unixChannel ? (Socket) unixChannel.fd() : null;
     }
 
     @Override
@@ -57,18 +66,19 @@ final class WebSocketOutput implements ClientConnection {
         // A closed descriptor's number may already belong to another client.
         if (writing
                 || directSocket == null
-                || message.length > FrameBuffer.MAX_MESSAGE_BYTES
+                || message.length
+                        > (tlsEngine == null ? FrameBuffer.MAX_MESSAGE_BYTES : FrameBuffer.MAX_RECORD_MESSAGE_BYTES)
+                || (tlsEngine != null && outboundBuffer.totalPendingWriteBytes() > 0)
                 || !directSocket.isOpen()) {
             sendFrame(FrameBuffer.BINARY_OPCODE, message);
             return;
         }
         ByteBuffer frame = frameBuffer.getFrame(message);
         try {
-            int sentBytes = directSocket.send(frame, 0, frame.limit());
-            if (sentBytes < frame.limit()) {
-                var remainder = new byte[frame.limit() - sentBytes];
-                frame.get(sentBytes, remainder);
-                sendRaw(remainder);
+            if (tlsEngine == null) {
+                sendRemainder(frame, directSocket.send(frame, 0, frame.limit()));
+            } else {
+                sendEncrypted(tlsEngine, directSocket, frame);
             }
         } catch (IOException exception) {
             abort();
@@ -109,14 +119,43 @@ final class WebSocketOutput implements ClientConnection {
         sendRaw(payload);
     }
 
+    private void sendEncrypted(SSLEngine engine, Socket socket, ByteBuffer frame) throws IOException {
+        ByteBuffer record = frameBuffer.clearRecord();
+        int consumedBytes;
+        try {
+            consumedBytes = engine.wrap(frame, record).bytesConsumed();
+        } finally {
+            frame.rewind();
+        }
+        record.flip();
+        int sentBytes = socket.send(record, 0, record.limit());
+        if (sentBytes < record.limit()) {
+            // These bytes are encrypted already, so they enter the pipeline after the TLS handler.
+            ByteBuf remainder = channel.alloc().ioBuffer().writeBytes(record.position(sentBytes));
+            awaitWrite(channel.pipeline().context(SslHandler.class).writeAndFlush(remainder));
+        }
+        sendRemainder(frame, consumedBytes);
+    }
+
+    private void sendRemainder(ByteBuffer frame, int offset) {
+        if (offset < frame.limit()) {
+            var remainder = new byte[frame.limit() - offset];
+            frame.get(offset, remainder);
+            sendRaw(remainder);
+        }
+    }
+
+    private void awaitWrite(ChannelFuture write) {
+        if (!write.isSuccess()) {
+            writing = true;
+            // Deferred, because a write that has already failed notifies its listener at once.
+            write.addListener(future -> channel.eventLoop().execute(() -> finishWrite(future.isSuccess())));
+        }
+    }
+
     private void writeBacklog() {
         while (!writing && !backlog.isEmpty()) {
-            ChannelFuture write = channel.writeAndFlush(takeChunk());
-            if (!write.isSuccess()) {
-                writing = true;
-                // Deferred, because a write that has already failed notifies its listener at once.
-                write.addListener(future -> channel.eventLoop().execute(() -> finishWrite(future.isSuccess())));
-            }
+            awaitWrite(channel.writeAndFlush(takeChunk()));
         }
         if (closed && !writing) {
             channel.shutdownOutput();
