@@ -154,10 +154,13 @@ class FairShareTest {
     @Test
     void chargesSharedSnapshotOnceAndToReaderWhoRemains() {
         IntStream.range(0, 4).forEach(index -> openStalled("heavy", "large-" + index));
+        // The load is made for the first waiter, so both must wait for the same subscription.
+        fixture.firstProcess.pause();
         FakeConnection other = startStalledOpen("other", "large-4");
-        // The load is made for whichever token is verified first.
         fixture.simulation.runUntil(() -> fixture.getGauge("documents") == 5, Duration.ofSeconds(1));
         FakeConnection heavy = startStalledOpen("heavy", "large-4");
+        fixture.runMillis(50);
+        fixture.firstProcess.resume();
         fixture.runMillis(3_000);
         assertThat(heavy.closed).isFalse();
         assertThat(fixture.budget.getUsedBytes() / LARGE_BYTES).isEqualTo(5);

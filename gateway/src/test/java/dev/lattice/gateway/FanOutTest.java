@@ -8,6 +8,7 @@ import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
@@ -55,6 +56,40 @@ class FanOutTest {
             assertThat(reader.received.getSeq()).isEqualTo(1_001);
             assertThat(reader.sentArrays.size()).isBetween(50, 65);
         });
+    }
+
+    @Test
+    void givesEveryReaderOfAudienceEachEntryWithin70Millis() {
+        List<FakeConnection> readers = openReaders(4_000);
+
+        for (int seq = 2; seq < 100; seq++) {
+            fixture.first.commitInsert(DOCUMENT, "x");
+            fixture.runMillis(5);
+            long expectedSeq = seq - 70 / 5;
+            assertThat(readers).allMatch(reader -> reader.received.getSeq() >= expectedSeq);
+        }
+
+        assertThat(readers).allMatch(reader -> reader.sentArrays.size() <= 12);
+    }
+
+    @Test
+    void sendsMarksInsideScheduledWriteAndSeparatelyToReaderThatIsBehind() {
+        List<FakeConnection> readers = openReaders(500);
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(2);
+        int writeCount = readers.get(0).sentArrays.size();
+        readers.get(1).setWritable(false);
+
+        fixture.first.commitInsert(DOCUMENT, "y");
+        fixture.first.publish(
+                DOCUMENT,
+                id -> new OwnerMessage.ConflictsChanged(id, List.of(), new MarkChanges(3, List.of(), List.of())));
+        fixture.runMillis(50);
+
+        assertThat(readers.get(0).sentArrays).hasSize(writeCount + 1);
+        assertThat(readers)
+                .allMatch(reader ->
+                        reader.received.getAll(ServerMessage.Marks.class).size() == 1);
     }
 
     @Test

@@ -56,6 +56,21 @@ class PresenceTest {
     }
 
     @Test
+    void changesReplaceHeartbeatWrites() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.runMillis(200);
+        int writeCount = alice.sentArrays.size();
+
+        for (int count = 0; count < 10; count++) {
+            publishChange();
+            fixture.runMillis(3_000);
+        }
+
+        assertThat(alice.sentArrays).hasSize(writeCount + 10);
+        assertThat(alice.received.getAll(ServerMessage.Heartbeat.class)).hasSize(11);
+    }
+
+    @Test
     void sendsReaderThatIsBehindNoChangeAndThenWholeList() {
         FakeConnection alice = fixture.openEditor("alice");
         fixture.runMillis(200);

@@ -389,8 +389,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                         maxSchemaVersion,
                         Feature.getMaxSchemaVersion(context.clusterLevel().getLevel())),
                 snapshot == null ? 0 : snapshot.getResumeOffset(request.partialDownload()));
-        reader = new StreamReader(context, liveStream, this, connection);
-        liveStream.addReader(reader);
+        reader = liveStream.addReader(this, connection);
         reader.start(request, opened, seq, snapshot);
         liveStream.announceState(this);
         if (snapshot == null) {

@@ -13,6 +13,8 @@ import dev.lattice.protocol.link.OwnerMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private final EntryCache cache;
     private final EntryFetcher fetcher;
     private final SnapshotLoader snapshots;
-    private final FanOut fanOut;
-    private final Heartbeats heartbeats;
+    /** The groups of readers, none of them empty. A write to one reader can remove any group. */
+    private final List<FanOut> fanOuts = new CopyOnWriteArrayList<>();
+
     private final StreamPresence presence;
     private final DocumentLatency latency;
     private final Subscription subscription;
@@ -51,6 +54,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private long generation;
 
     private long headSeq;
+    private long checksumSeq = NONE;
+    private int checksum;
+    private int readerCount;
     private int schemaVersion = Schema.INITIAL_VERSION;
     private long outageStartNanos = NONE;
     private int poolId;
@@ -70,9 +76,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fetcher = new EntryFetcher(context, this, cache);
         snapshots = new SnapshotLoader(context, this, hub.snapshotLoads);
         latency = new DocumentLatency(context.latency(), documentId);
-        heartbeats = new Heartbeats(context, this);
         presence = new StreamPresence(context, this);
-        fanOut = new FanOut(context, this, cache, hub.flushScheduler);
         subscription = context.subscriptions().createSubscription(documentId, this);
         onInterrupted();
     }
@@ -92,10 +96,6 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     long getHeadSeq() {
         return headSeq;
-    }
-
-    long getFlushedSeq() {
-        return fanOut.getFlushedSeq();
     }
 
     Subscription getSubscription() {
@@ -147,10 +147,24 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         }
     }
 
-    void addReader(StreamReader reader) {
+    StreamReader addReader(ClientSession session, ClientConnection connection) {
+        FanOut fanOut = findFanOutWithCapacity();
+        var reader = new StreamReader(context, this, fanOut, session, connection);
+        readerCount++;
         fanOut.addReader(reader);
-        heartbeats.handleReader(reader);
         presence.addReader(reader);
+        return reader;
+    }
+
+    private FanOut findFanOutWithCapacity() {
+        for (FanOut fanOut : fanOuts) {
+            if (fanOut.getReaderCount() < FanOut.MAX_READER_COUNT) {
+                return fanOut;
+            }
+        }
+        var fanOut = new FanOut(context, this, cache);
+        fanOuts.add(fanOut);
+        return fanOut;
     }
 
     /** Tells a session that has just opened if the document is frozen, and if it may have conflicts. */
@@ -173,7 +187,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         snapshots.removeSession(session);
         fetcher.removeWaiter(session);
         if (reader != null) {
+            readerCount--;
+            FanOut fanOut = reader.getFanOut();
             fanOut.removeReader(reader);
+            if (fanOut.getReaderCount() == 0) {
+                fanOuts.remove(fanOut);
+            }
             reader.close();
         }
         if (sessions.isEmpty() && outageStartNanos != NONE) {
@@ -184,24 +203,29 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         }
     }
 
-    EntryCache.@Nullable Page readFlushedPage(long afterSeq) {
-        return cache.readPage(afterSeq, fanOut.getFlushedSeq());
-    }
-
-    EntryCache.@Nullable Page readPage(long afterSeq) {
-        return cache.readPage(afterSeq, headSeq);
+    EntryCache.@Nullable Page readPage(long afterSeq, long maxSeq) {
+        return cache.readPage(afterSeq, maxSeq);
     }
 
     void fetchEntries(StreamReader reader) {
         fetcher.addWaiter(reader.getSession(), reader::getReadCursor, reader::sendBacklog);
     }
 
-    List<StreamReader> getReaders() {
-        return fanOut.getReaders();
+    List<StreamReader> listReaders() {
+        return fanOuts.size() == 1
+                ? fanOuts.get(0).getReaders()
+                : fanOuts.stream()
+                        .flatMap(fanOut -> fanOut.getReaders().stream())
+                        .toList();
     }
 
-    Heartbeats getHeartbeats() {
-        return heartbeats;
+    int getReaderCount() {
+        return readerCount;
+    }
+
+    /** Only the head has one, because a copy of an earlier version may hold the placeholders of an {@link EntryMask}. */
+    OptionalInt findChecksum(long seq) {
+        return seq == checksumSeq && seq == headSeq ? OptionalInt.of(checksum) : OptionalInt.empty();
     }
 
     StreamPresence getPresence() {
@@ -231,12 +255,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         generation = newGeneration;
         onEntries(newHeadSeq + 1, List.of(), 0);
         byte[] reset = new ServerMessage.Reset(headSeq).toBytes();
-        fanOut.getReaders().forEach(reader -> reader.getSession().sendReset(reset));
+        listReaders().forEach(reader -> reader.getSession().sendReset(reset));
         int previousPoolId = poolId;
         poolId = context.routes().identifyPool(documentId);
         if (poolId != 0) {
             // A client gets no route while its document is between owners.
-            fanOut.getReaders().stream()
+            listReaders().stream()
                     .map(StreamReader::getSession)
                     .filter(session -> poolId != previousPoolId || session.lacksRoute())
                     .forEach(hub::requestRoute);
@@ -273,21 +297,22 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onEntries(long firstSeq, List<byte[]> entries, int replicationMicros) {
-        latency.handleEntries(entries, replicationMicros, fanOut.getReaderCount());
+        latency.handleEntries(entries, replicationMicros, readerCount);
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
-        fanOut.scheduleFlush();
+        hub.flushScheduler.scheduleFlushes(fanOuts, readerCount);
     }
 
     @Override
-    public void onChecksum(long seq, int checksum) {
-        heartbeats.setChecksum(seq, checksum);
+    public void onChecksum(long seq, int value) {
+        checksumSeq = seq;
+        checksum = value;
     }
 
     @Override
     public void onFrozen() {
         frozen = true;
-        fanOut.getReaders().forEach(reader -> announceFreeze(reader.getSession()));
+        listReaders().forEach(reader -> announceFreeze(reader.getSession()));
     }
 
     @Override
@@ -295,9 +320,13 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         hasHadConflicts = true;
         byte[] notice = new ServerMessage.ConflictsChanged(changed.users()).toBytes();
         byte[] marks = changed.changes() == null ? notice : new ServerMessage.Marks(changed.changes()).toBytes();
-        for (StreamReader reader : fanOut.getReaders()) {
-            ClientSession session = reader.getSession();
-            session.sendControl(session.isEnabled(Feature.CONFLICT_CHECKS) ? marks : notice);
+        fanOuts.forEach(fanOut -> fanOut.sendControl(marks));
+        if (changed.changes() != null) {
+            // These clients ignore MARKS.
+            streamOpenSessions()
+                    .filter(session -> !session.isEnabled(Feature.CONFLICT_CHECKS))
+                    .toList()
+                    .forEach(session -> session.sendControl(notice));
         }
     }
 
@@ -328,12 +357,13 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onPresence(List<byte[]> participants) {
-        presence.addChanges(participants);
+        fanOuts.forEach(fanOut -> fanOut.getPresence().addChanges(participants));
     }
 
     @Override
     public void onPresenceList(OwnerMessage.PresenceList list) {
-        presence.addList(list);
+        presence.handleList(list);
+        fanOuts.forEach(fanOut -> fanOut.getPresence().addList(list));
     }
 
     @Override

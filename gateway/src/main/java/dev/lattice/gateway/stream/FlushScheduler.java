@@ -4,6 +4,7 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.BatchDelay;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ final class FlushScheduler {
 
     /** Limits one room to about a third of the loop's time. */
     private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
+
+    /** Keeps an audience within 100 ms. If its writes take longer than this, the due flushes run in turn. */
+    private static final long MAX_ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
 
     /** What a flush costs apart from its writes, in writes: reading and forwarding an edit, and receiving its entry. */
     private static final int OVERHEAD_WRITE_COUNT = 4;
@@ -41,13 +45,24 @@ final class FlushScheduler {
         this.loop = loop;
     }
 
-    /** Calls {@link FanOut#flush} once. {@code fanOut} must not be scheduled already. */
-    void scheduleFlush(FanOut fanOut, long nowNanos) {
-        int readerCount = fanOut.getReaderCount();
-        long dueNanos = Math.max(
-                nowNanos + batchDelay.getNanos(nowNanos),
-                fanOut.getLastFlushNanos() + readerCount * INTERVAL_PER_READER_NANOS);
-        batchDelay.recordItems(readerCount + OVERHEAD_WRITE_COUNT, nowNanos);
+    /** Calls {@link FanOut#flush} once for each of a document's groups that has new entries and is not scheduled already. */
+    void scheduleFlushes(List<FanOut> fanOuts, int readerCount) {
+        long nowNanos = loop.getNanoTime();
+        long earliestNanos = nowNanos + batchDelay.getNanos(nowNanos);
+        long intervalNanos = Math.min(MAX_ROOM_INTERVAL_NANOS, readerCount * INTERVAL_PER_READER_NANOS);
+        int writeCount = 0;
+        for (FanOut fanOut : fanOuts) {
+            if (fanOut.tryRequestFlush(nowNanos)) {
+                writeCount += fanOut.getReaderCount();
+                scheduleFlush(fanOut, Math.max(earliestNanos, fanOut.getLastFlushNanos() + intervalNanos), nowNanos);
+            }
+        }
+        if (writeCount > 0) {
+            batchDelay.recordItems(writeCount + OVERHEAD_WRITE_COUNT, nowNanos);
+        }
+    }
+
+    private void scheduleFlush(FanOut fanOut, long dueNanos, long nowNanos) {
         var flush = new Flush(fanOut, dueNanos - dueNanos % SLOT_NANOS);
         if (flush.dueNanos() > nowNanos) {
             delayedFlushes.add(flush);

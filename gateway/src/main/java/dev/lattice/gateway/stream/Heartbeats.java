@@ -3,10 +3,11 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.client.ServerMessage;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps one document's readers from timing out while no entry is sent. A <em>busy</em> document promises the short
+ * Keeps one group of readers from timing out while no entry is sent. A <em>busy</em> document promises the short
  * interval, which costs no write until it pauses. Any other gets a heartbeat only after the long one.
  */
 final class Heartbeats extends TimerWheel.Task {
@@ -32,16 +33,16 @@ final class Heartbeats extends TimerWheel.Task {
 
     private final StreamContext context;
     private final DocumentStream stream;
+    private final FanOut fanOut;
     /** The shortest long interval that a reader has been promised. */
     private int longIntervalMillis = LONG_INTERVAL_MILLIS;
 
     private long flushCountSincePause;
     private long shortDeadlineNanos = NEVER;
     private long longDeadlineNanos = NEVER;
-    private long checksumSeq = -1;
-    private int checksum;
 
-    Heartbeats(StreamContext context, DocumentStream stream) {
+    Heartbeats(StreamContext context, DocumentStream stream, FanOut fanOut) {
+        this.fanOut = fanOut;
         this.context = context;
         this.stream = stream;
     }
@@ -68,16 +69,21 @@ final class Heartbeats extends TimerWheel.Task {
         context.wheel().schedule(this, shortDeadlineNanos);
     }
 
-    void setChecksum(long seq, int value) {
-        checksumSeq = seq;
-        checksum = value;
+    /** Returns {@code message}, which goes to every reader, with a heartbeat that replaces the next one if all can take it. */
+    byte[] appendHeartbeat(byte[] message) {
+        for (StreamReader reader : fanOut.getReaders()) {
+            if (!reader.isCurrent() || reader.getCursor() != fanOut.getFlushedSeq()) {
+                return message;
+            }
+        }
+        restartLongInterval(context.loop().getNanoTime());
+        return FanOut.joinMessages(message, encodeHeartbeat(fanOut.getFlushedSeq()));
     }
 
     byte[] encodeHeartbeat(long seq) {
-        // A copy of an earlier version may hold the placeholders of an EntryMask.
-        boolean hasChecksum = seq == checksumSeq && seq == stream.getHeadSeq();
+        OptionalInt checksum = stream.findChecksum(seq);
         int intervalMillis = isBusy() ? SHORT_INTERVAL_MILLIS : longIntervalMillis;
-        return new ServerMessage.Heartbeat(seq, intervalMillis, hasChecksum, hasChecksum ? checksum : 0).toBytes();
+        return new ServerMessage.Heartbeat(seq, intervalMillis, checksum.isPresent(), checksum.orElse(0)).toBytes();
     }
 
     @Override
@@ -94,7 +100,7 @@ final class Heartbeats extends TimerWheel.Task {
                 restartLongInterval(nowNanos);
             }
         }
-        if (stream.getReaders().isEmpty()) {
+        if (fanOut.getReaders().isEmpty()) {
             // A timer that renewed itself would retain a closed document forever.
             flushCountSincePause = 0;
             longDeadlineNanos = NEVER;
@@ -112,12 +118,12 @@ final class Heartbeats extends TimerWheel.Task {
     private void sendHeartbeats(boolean isDueForAll) {
         if (isDueForAll
                 && longIntervalMillis == BACKOFF_INTERVAL_MILLIS
-                && stream.getReaders().stream().allMatch(StreamReader::retransmitsPromptly)) {
+                && fanOut.getReaders().stream().allMatch(StreamReader::retransmitsPromptly)) {
             longIntervalMillis = LONG_INTERVAL_MILLIS;
         }
-        long flushedSeq = stream.getFlushedSeq();
+        long flushedSeq = fanOut.getFlushedSeq();
         byte[] shared = encodeHeartbeat(flushedSeq);
-        for (StreamReader reader : stream.getReaders()) {
+        for (StreamReader reader : fanOut.getReaders()) {
             if (isDueForAll || !reader.getSession().isEnabled(Feature.STABLE_HEARTBEAT_INTERVAL)) {
                 long cursor = reader.getCursor();
                 reader.offerMessage(cursor == flushedSeq ? shared : encodeHeartbeat(cursor));

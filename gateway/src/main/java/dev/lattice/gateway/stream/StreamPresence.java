@@ -2,10 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.protocol.Feature;
-import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
-import dev.lattice.protocol.client.ServerMessage;
-import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.ArrayList;
@@ -14,11 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One document's presence on one event loop. It reports its own connections to the owner, and passes the owner's list and
- * its changes to the readers, after the entries that their selections refer to.
+ * One document's presence on one event loop. It reports its own connections to the owner, and requests the owner's list
+ * for the readers that lack it. {@link PresenceOutput} writes to them.
  */
 final class StreamPresence extends TimerWheel.Task {
     /** What a reader knows of the owner's list. */
@@ -29,8 +25,8 @@ final class StreamPresence extends TimerWheel.Task {
         COMPLETE
     }
 
-    /** How long a change waits for others, and for entries to travel with. */
-    private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** How long a change waits for others. */
+    static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Also the shortest time between two lists for a reader that keeps falling behind. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -43,13 +39,10 @@ final class StreamPresence extends TimerWheel.Task {
     private final StreamContext context;
     private final DocumentStream stream;
     private final PresenceBuffer ownerChanges = new PresenceBuffer();
-    private final PresenceBuffer readerChanges = new PresenceBuffer();
 
     /** The open connections that have reported a selection. A client has several while it changes its connection. */
     private final Map<Participant.Key, List<Long>> connectionIds = new HashMap<>(2);
 
-    private OwnerMessage.@Nullable PresenceList unsentList;
-    private boolean awaitsFlush;
     private long requestNanos = NEVER;
     private long listCompletionNanos;
     private long repetitionNanos = NEVER;
@@ -78,7 +71,7 @@ final class StreamPresence extends TimerWheel.Task {
         scheduleBatch();
     }
 
-    /** Reports a departure, unless the client has a later connection.  */
+    /** Reports a departure, unless the client has a later connection. */
     void removeParticipant(long connectionId, Participant participant) {
         List<Long> otherIds = Objects.requireNonNull(connectionIds.get(participant.getKey()));
         otherIds.remove(Long.valueOf(connectionId));
@@ -97,55 +90,20 @@ final class StreamPresence extends TimerWheel.Task {
                 .map(ClientSession::getParticipant)
                 .filter(Objects::nonNull)
                 .forEach(this::updateParticipant);
-        stream.getReaders().stream()
+        stream.listReaders().stream()
                 .filter(reader -> reader.presenceState == ListState.COMPLETE)
                 .forEach(reader -> reader.presenceState = ListState.INCOMPLETE);
         listCompletionNanos = context.loop().getNanoTime();
         scheduleRequest(BATCH_NANOS);
     }
 
-    void addChanges(List<byte[]> participants) {
-        participants.forEach(readerChanges::addParticipant);
-        scheduleBatch();
-    }
-
-    void addList(OwnerMessage.PresenceList list) {
-        if (list.followsGap()) {
-            // The list supersedes them, and they would otherwise follow it.
-            readerChanges.clear();
-            stream.getReaders().forEach(this::handleMissedChanges);
-        }
-        unsentList = list;
+    void handleList(OwnerMessage.PresenceList list) {
         listCompletionNanos = context.loop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(list.incompleteMillis());
-        sendToReaders();
-    }
-
-    /** Returns the message of {@code page}, followed by the changes if it is the last page and stays one part. */
-    byte[] appendChanges(EntryCache.Page page) {
-        byte[] entries = page.message();
-        if (readerChanges.isEmpty() || unsentList != null || page.lastSeq() < stream.getHeadSeq()) {
-            return entries;
-        }
-        byte[] changes = new ServerMessage.Presence(readerChanges.copyParticipants()).toBytes();
-        if (entries.length + changes.length > Limits.PART_BYTES) {
-            return entries;
-        }
-        readerChanges.clear();
-        return new ByteWriter(entries.length + changes.length)
-                .writeRaw(entries)
-                .writeRaw(changes)
-                .getBuffer();
     }
 
     void handleMissedChanges(StreamReader reader) {
         reader.presenceState = ListState.MISSING;
         scheduleRequest(RETRY_NANOS);
-    }
-
-    void handleFlush() {
-        if (awaitsFlush) {
-            sendToReaders();
-        }
     }
 
     @Override
@@ -155,7 +113,7 @@ final class StreamPresence extends TimerWheel.Task {
         }
         if (nowNanos >= repetitionNanos) {
             repetitionNanos = NEVER;
-            for (StreamReader reader : stream.getReaders()) {
+            for (StreamReader reader : stream.listReaders()) {
                 if (needsRepetition(reader)) {
                     handleMissedChanges(reader);
                     repetitionNanos = nowNanos + REPETITION_NANOS;
@@ -163,7 +121,7 @@ final class StreamPresence extends TimerWheel.Task {
             }
         }
         sendToOwner(nowNanos);
-        sendToReaders();
+
         context.wheel().schedule(this, Math.min(requestNanos, repetitionNanos));
     }
 
@@ -185,43 +143,13 @@ final class StreamPresence extends TimerWheel.Task {
     private boolean checkListNeed(long nowNanos) {
         requestNanos = NEVER;
         boolean needsList = false;
-        for (StreamReader reader : stream.getReaders()) {
+        for (StreamReader reader : stream.listReaders()) {
             if (reader.presenceState != ListState.COMPLETE) {
                 requestNanos = nowNanos + RETRY_NANOS;
                 needsList |= reader.isCurrent() && lacksList(reader, nowNanos >= listCompletionNanos);
             }
         }
         return needsList;
-    }
-
-    private void sendToReaders() {
-        awaitsFlush = stream.getFlushedSeq() < stream.getHeadSeq()
-                && !stream.getReaders().isEmpty();
-        if (awaitsFlush) {
-            return;
-        }
-        if (unsentList != null) {
-            sendList(unsentList.participants(), unsentList.incompleteMillis() == 0);
-            unsentList = null;
-        }
-        if (!readerChanges.isEmpty()) {
-            List<byte[]> messages = PresenceBuffer.encodeMessages(readerChanges.copyParticipants(), false);
-            readerChanges.clear();
-            for (StreamReader reader : stream.getReaders()) {
-                if (!reader.offerIfCurrent(messages)) {
-                    handleMissedChanges(reader);
-                }
-            }
-        }
-    }
-
-    private void sendList(List<byte[]> participants, boolean isComplete) {
-        List<byte[]> messages = PresenceBuffer.encodeMessages(participants, isComplete);
-        for (StreamReader reader : stream.getReaders()) {
-            if (lacksList(reader, isComplete) && reader.offerIfCurrent(messages)) {
-                reader.presenceState = isComplete ? ListState.COMPLETE : ListState.INCOMPLETE;
-            }
-        }
     }
 
     private void scheduleBatch() {
@@ -233,7 +161,7 @@ final class StreamPresence extends TimerWheel.Task {
         context.wheel().schedule(this, requestNanos);
     }
 
-    private static boolean lacksList(StreamReader reader, boolean isComplete) {
+    static boolean lacksList(StreamReader reader, boolean isComplete) {
         return isComplete ? reader.presenceState != ListState.COMPLETE : reader.presenceState == ListState.MISSING;
     }
 

@@ -32,6 +32,7 @@ final class StreamReader {
 
     private final StreamContext context;
     private final DocumentStream stream;
+    private final FanOut fanOut;
     private final ClientSession session;
     private final ClientConnection connection;
     /** The last entry sent, or the version of {@link #snapshot}. */
@@ -56,7 +57,13 @@ final class StreamReader {
 
     StreamPresence.ListState presenceState = StreamPresence.ListState.MISSING;
 
-    StreamReader(StreamContext context, DocumentStream stream, ClientSession session, ClientConnection connection) {
+    StreamReader(
+            StreamContext context,
+            DocumentStream stream,
+            FanOut fanOut,
+            ClientSession session,
+            ClientConnection connection) {
+        this.fanOut = fanOut;
         this.context = context;
         this.stream = stream;
         this.session = session;
@@ -87,6 +94,10 @@ final class StreamReader {
                 || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
             sendBacklog(opened.toBytes());
         }
+    }
+
+    FanOut getFanOut() {
+        return fanOut;
     }
 
     ClientSession getSession() {
@@ -145,7 +156,7 @@ final class StreamReader {
 
     /** Starts a catch-up if the reader has missed a flush and none is running. */
     void catchUp() {
-        if (!lagging && cursor < stream.getFlushedSeq()) {
+        if (!lagging && cursor < fanOut.getFlushedSeq()) {
             sendBacklog();
         }
     }
@@ -174,7 +185,7 @@ final class StreamReader {
                 break;
             }
             if (snapshot == null && mask != null && mask.isScanning()) {
-                EntryCache.Page page = stream.readPage(mask.getLastSeq());
+                EntryCache.Page page = stream.readPage(mask.getLastSeq(), stream.getHeadSeq());
                 if (page == null) {
                     stream.fetchEntries(this);
                     break;
@@ -222,7 +233,7 @@ final class StreamReader {
     }
 
     private byte[] encodeHeartbeat() {
-        return stream.getHeartbeats().encodeHeartbeat(cursor);
+        return fanOut.getHeartbeats().encodeHeartbeat(cursor);
     }
 
     private boolean isWritable() {
@@ -230,7 +241,7 @@ final class StreamReader {
     }
 
     private boolean isBehind() {
-        return snapshot != null || cursor < stream.getFlushedSeq();
+        return snapshot != null || cursor < fanOut.getFlushedSeq();
     }
 
     private byte @Nullable [] readNextMessage() {
@@ -245,7 +256,7 @@ final class StreamReader {
             return part.toBytes();
         }
         if (transfer == null) {
-            EntryCache.Page page = stream.readFlushedPage(cursor);
+            EntryCache.Page page = stream.readPage(cursor, fanOut.getFlushedSeq());
             if (page == null) {
                 return null;
             }

@@ -9,6 +9,7 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -170,6 +171,15 @@ class WebSocketServerTest {
                 client.open().submitInsert("y");
                 client.readUntil(() -> client.received.getSeq() == 2);
                 assertThat(client.received.getText().equals("y" + text)).isTrue();
+                // The client does not read meanwhile, so the socket takes only a part of some record.
+                for (int count = 0; count < 20_000 && secure.getGauge("readers.lagging") == 0; count++) {
+                    secure.runOnSequencer(owner -> owner.commitInsert(DOCUMENT, "z".repeat(250)));
+                }
+                secure.runOnSequencer(owner -> owner.commitInsert(DOCUMENT, "end"));
+                client.readUntil(() -> new String(
+                                client.received.entries.get(client.received.entries.size() - 1),
+                                StandardCharsets.ISO_8859_1)
+                        .endsWith("end"));
                 client.sendFrame(0x81, new byte[0]);
                 assertThat(client.readErrorCode()).isEqualTo("malformed_request");
             }
