@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FanOutTest {
@@ -113,15 +114,30 @@ class FanOutTest {
         fixture.runMillis(2);
         assertThat(observer.received.getSeq()).isEqualTo(2);
         fixture.first.commitInsert(DOCUMENT, "y");
-        fixture.runMillis(19);
+        fixture.runMillis(23);
         assertThat(observer.received.getSeq()).isEqualTo(2);
         fixture.runMillis(6);
         assertThat(observer.received.getSeq()).isEqualTo(3);
 
-        fixture.runMillis(35);
+        fixture.runMillis(40);
         fixture.first.commitInsert(DOCUMENT, "z");
         fixture.runMillis(2);
         assertThat(observer.received.getSeq()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 1000, 2", "16000, 16000, 2", "1000, 21000, 3"})
+    void subtractsWaitForCommitButNotDistance(int firstMicros, int secondMicros, long expectedSeq) {
+        FakeConnection observer = openReaders(600).get(0);
+        fixture.first.replicationMicros = firstMicros;
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(2);
+
+        fixture.first.replicationMicros = secondMicros;
+        fixture.first.commitInsert(DOCUMENT, "y");
+        fixture.runMillis(22);
+
+        assertThat(observer.received.getSeq()).isEqualTo(expectedSeq);
     }
 
     @Test

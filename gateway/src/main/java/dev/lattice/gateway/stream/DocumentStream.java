@@ -300,7 +300,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         latency.handleEntries(entries, replicationMicros, readerCount);
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
-        hub.flushScheduler.scheduleFlushes(fanOuts, readerCount);
+        hub.flushScheduler.scheduleFlushes(fanOuts, readerCount, replicationMicros);
     }
 
     @Override

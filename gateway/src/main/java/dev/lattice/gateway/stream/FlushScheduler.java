@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each document's new entries are written to its readers. A socket write costs far more than the entries
- * in it, so a document waits for the {@link BatchDelay} from its first unflushed entry. On a quiet loop that is zero.
+ * in it, so a document waits for the {@link BatchDelay} from its first unflushed entry, less that entry's wait for its
+ * commit. On a quiet loop that is zero.
  */
 final class FlushScheduler {
 
@@ -24,10 +25,13 @@ final class FlushScheduler {
     private static final long MAX_ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
 
     /** What a flush costs apart from its writes, in writes: reading and forwarding an edit, and receiving its entry. */
-    private static final int OVERHEAD_WRITE_COUNT = 4;
+    private static final int OVERHEAD_WRITE_COUNT = 10;
 
     /** Due times are rounded down to this, so that documents share a wakeup. */
     private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** The fastest commit is forgotten at 1 ms a second. */
+    private static final int MINIMUM_DRIFT_PERIOD = 1_000;
 
     private record Flush(FanOut fanOut, long dueNanos) {}
 
@@ -39,6 +43,8 @@ final class FlushScheduler {
     private boolean turnQueued;
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
+    private long minReplicationNanos = Long.MAX_VALUE / 2;
+    private long lastCommitNanos;
 
     FlushScheduler(EventLoop loop, BatchDelay batchDelay) {
         this.batchDelay = batchDelay;
@@ -46,9 +52,10 @@ final class FlushScheduler {
     }
 
     /** Calls {@link FanOut#flush} once for each of a document's groups that has new entries and is not scheduled already. */
-    void scheduleFlushes(List<FanOut> fanOuts, int readerCount) {
+    void scheduleFlushes(List<FanOut> fanOuts, int readerCount, int replicationMicros) {
         long nowNanos = loop.getNanoTime();
-        long earliestNanos = nowNanos + batchDelay.getNanos(nowNanos);
+        long earliestNanos =
+                nowNanos + batchDelay.getNanos(nowNanos) - computeCommitWaitNanos(replicationMicros, nowNanos);
         long intervalNanos = Math.min(MAX_ROOM_INTERVAL_NANOS, readerCount * INTERVAL_PER_READER_NANOS);
         int writeCount = 0;
         for (FanOut fanOut : fanOuts) {
@@ -60,6 +67,18 @@ final class FlushScheduler {
         if (writeCount > 0) {
             batchDelay.recordItems(writeCount + OVERHEAD_WRITE_COUNT, nowNanos);
         }
+    }
+
+    /** Returns how much longer than the fastest recent commit this one took. The distance between sites is no wait. */
+    private long computeCommitWaitNanos(int replicationMicros, long nowNanos) {
+        if (replicationMicros == 0) {
+            return 0;
+        }
+        long replicationNanos = TimeUnit.MICROSECONDS.toNanos(replicationMicros);
+        minReplicationNanos =
+                Math.min(replicationNanos, minReplicationNanos + (nowNanos - lastCommitNanos) / MINIMUM_DRIFT_PERIOD);
+        lastCommitNanos = nowNanos;
+        return replicationNanos - minReplicationNanos;
     }
 
     private void scheduleFlush(FanOut fanOut, long dueNanos, long nowNanos) {

@@ -2,7 +2,6 @@ package dev.lattice.runtime.health;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 
 /**
  * How long output should collect before it is written. See journal/batching-controller.md. There are two reasons to wait.
@@ -15,9 +14,6 @@ import java.util.concurrent.TimeUnit;
  * </ul>
  */
 public final class BatchDelay {
-    /** Leaves half of the promised 200 ms for the rest of an edit's path. */
-    static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** The median of this many rounds ignores a pause of the garbage collector, and follows a change within a second. */
     private static final int ROUND_COUNT = 7;
 
@@ -25,33 +21,36 @@ public final class BatchDelay {
     private final long nanosPerItem;
     private final long maxBudgetNanos;
     private final int queueingMultiple;
+    private final long maxNanos;
     private int nextRoundIndex;
     private long queueingNanos;
     private long bucketEmptyNanos;
 
-    private BatchDelay(Duration timePerItem, Duration maxBudget, int queueingMultiple) {
+    private BatchDelay(Duration timePerItem, Duration maxBudget, int queueingMultiple, Duration maxDelay) {
+        maxNanos = maxDelay.toNanos();
         nanosPerItem = timePerItem.toNanos();
         maxBudgetNanos = maxBudget.toNanos();
         this.queueingMultiple = queueingMultiple;
     }
 
-    /** Creates the delay of a gateway's writes to clients. An item is one write, so the budget is 16,700 a second. */
+    /** Creates the delay of a gateway's writes to clients. An item is one write, so the budget is 16,700 a second.
+     * The delay includes the wait for a commit. Its limit is what promise 5 leaves after 112 ms of round trips and some slack. */
     public static BatchDelay createForFanOut() {
-        return new BatchDelay(Duration.ofNanos(60_000), Duration.ofMillis(24), 2);
+        return new BatchDelay(Duration.ofNanos(60_000), Duration.ofMillis(32), 2, Duration.ofMillis(64));
     }
 
     /** Creates the delay between an owner's commits. An item is one record, so the budget is 500 a second. */
     public static BatchDelay createForCommits() {
-        return new BatchDelay(Duration.ofMillis(2), Duration.ofMillis(12), 1);
+        return new BatchDelay(Duration.ofMillis(2), Duration.ofMillis(12), 1, Duration.ofMillis(24));
     }
 
     public long getNanos(long nowNanos) {
-        return Math.max(getBudgetDelayNanos(nowNanos), Math.min(MAX_NANOS, queueingMultiple * queueingNanos));
+        return Math.max(getBudgetDelayNanos(nowNanos), Math.min(maxNanos, queueingMultiple * queueingNanos));
     }
 
-    /** Returns how long input may wait: nothing until the bucket is half full, and a sixth of the limit when it is full. */
+    /** Returns how long input may wait: nothing until the bucket is half full, and an eighth of the limit when it is full. */
     public long getPollIntervalNanos(long nowNanos) {
-        return Math.max(0, getBudgetDelayNanos(nowNanos) - maxBudgetNanos / 2) / 3;
+        return Math.max(0, getBudgetDelayNanos(nowNanos) - maxBudgetNanos / 2) / 4;
     }
 
     /** Charges {@code itemCount} items to the CPU budget. */

@@ -27,7 +27,7 @@ class BatchDelayTest {
         probePeers(4, 10, 10, 10);
         assertThat(MILLISECONDS.toNanos(16) - delay.getNanos(nowNanos)).isBetween(0L, MILLISECONDS.toNanos(1));
         probePeers(4, 900, 900, 900);
-        assertThat(delay.getNanos(nowNanos)).isEqualTo(BatchDelay.MAX_NANOS);
+        assertThat(delay.getNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(64));
         probePeers(4, 2, 2, 2);
         assertThat(delay.getNanos(nowNanos)).isZero();
     }
@@ -38,10 +38,10 @@ class BatchDelayTest {
         assertThat(delay.getNanos(nowNanos)).isLessThan(MILLISECONDS.toNanos(1));
         assertThat(delay.getPollIntervalNanos(nowNanos)).isZero();
 
-        recordItemsEachMillisecond(30, 34);
-        assertThat(delay.getNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(24));
+        recordItemsEachMillisecond(40, 34);
+        assertThat(delay.getNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(32));
         assertThat(delay.getPollIntervalNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(4));
-        assertThat(delay.getNanos(nowNanos + MILLISECONDS.toNanos(28))).isZero();
+        assertThat(delay.getNanos(nowNanos + MILLISECONDS.toNanos(36))).isZero();
     }
 
     @Test
