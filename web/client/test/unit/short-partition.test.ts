@@ -3,7 +3,7 @@ import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { writeUint32 } from "../support/server-encoding.js";
 
-/** What a gateway announces for an idle document, which its `FanOutTest` checks. */
+/** What a gateway announces for an idle document if it cannot cap TCP's backoff, which its `FanOutTest` checks. */
 const IDLE_INTERVAL_MILLIS = 1800;
 
 useFakeTimers();
