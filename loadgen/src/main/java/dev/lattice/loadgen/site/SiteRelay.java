@@ -1,5 +1,6 @@
 package dev.lattice.loadgen.site;
 
+import dev.lattice.runtime.netty.NettyEventLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -39,6 +40,9 @@ public final class SiteRelay implements AutoCloseable {
 
     public static final String CLIENT_LINK = "clients";
 
+    /** A wakeup costs more than forwarding a packet. The wait adds to the clients' round trip. */
+    private static final long CLIENT_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     /** All routes between two endpoints must have the same {@code roundTripMillis}. */
     public record Route(
             String source,
@@ -50,15 +54,22 @@ public final class SiteRelay implements AutoCloseable {
     /** Links between sites have their own thread, so that a broadcast to clients does not delay a commit. */
     private final EventLoopGroup siteLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
 
-    private final EventLoopGroup clientLoops = new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
+    private final NettyEventLoop clientLoop = new NettyEventLoop("relay-clients");
     private final Map<List<String>, LinkDirection> directions = new ConcurrentHashMap<>();
+
+    public SiteRelay() {
+        clientLoop.setPollInterval(() -> CLIENT_POLL_INTERVAL_NANOS);
+    }
 
     /** Returns once {@code route.listenAddress()} accepts connections. */
     public void addRoute(Route route) {
         LinkDirection forward = getDirection(route.source(), route.destination(), route.roundTripMillis());
         LinkDirection backward = getDirection(route.destination(), route.source(), route.roundTripMillis());
         new ServerBootstrap()
-                .group(List.of(LinkFault.CLIENTS, TOOLS).contains(route.source()) ? clientLoops : siteLoops)
+                .group(
+                        List.of(LinkFault.CLIENTS, TOOLS).contains(route.source())
+                                ? clientLoop.getNettyLoop()
+                                : siteLoops)
                 .channel(EpollServerSocketChannel.class)
                 .option(UnixChannelOption.SO_REUSEPORT, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -83,9 +94,8 @@ public final class SiteRelay implements AutoCloseable {
 
     @Override
     public void close() {
-        for (EventLoopGroup loops : List.of(siteLoops, clientLoops)) {
-            loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
-        }
+        siteLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        clientLoop.close();
     }
 
     private LinkDirection getDirection(String source, String destination, int roundTripMillis) {
