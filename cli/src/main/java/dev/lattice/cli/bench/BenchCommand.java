@@ -242,7 +242,8 @@ public final class BenchCommand implements Callable<Integer> {
             var arguments = new ArrayList<>(targetOptions.listArguments(cluster));
             arguments.addAll(warmup.listArguments());
             int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
-            arguments.add("--threads=" + Objects.requireNonNullElse(threadCount, Math.min(4, coreShare)));
+            arguments.add(
+                    "--threads=" + Objects.requireNonNullElse(threadCount, plan.computeThreadCount(4, coreShare)));
             generators.startProcesses(arguments);
         }
         return generators;

@@ -43,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class LoadGenerator implements AutoCloseable {
     private static final int MIN_DEFAULT_THREADS = 8;
 
-    /** Keeps an event loop under half busy. */
-    private static final double DELIVERIES_PER_THREAD_SECOND = 1_000_000;
-
     private static final int OPEN_STALL_TIMEOUT_SECONDS = 30;
 
     /** Past the 2 s of promise 3, so that a late edit from another generator is seen to be late. */
@@ -72,7 +69,10 @@ public final class LoadGenerator implements AutoCloseable {
         this.workload = plan.workload();
         this.generatorIndex = generatorIndex;
         this.progress = progress;
-        int loopCount = Objects.requireNonNullElseGet(threadCount, this::computeDefaultThreadCount);
+        int loopCount = Objects.requireNonNullElseGet(
+                threadCount,
+                () -> plan.computeThreadCount(
+                        MIN_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
         if (loopCount < 1) {
             throw new IllegalArgumentException("threadCount=" + loopCount + " must be positive");
         }
@@ -181,18 +181,6 @@ public final class LoadGenerator implements AutoCloseable {
     public void close() {
         population.closeProcesses();
         loops.forEach(GeneratorLoop::close);
-    }
-
-    private int computeDefaultThreadCount() {
-        double deliveriesPerSecond = plan.listDocumentShares(generatorIndex).stream()
-                .mapToDouble(share -> share.group().keysPerSecond()
-                        * share.typists()
-                        * plan.generatorCount()
-                        * (share.typists() + share.readers()))
-                .sum();
-        return (int) Math.min(
-                Math.max(MIN_DEFAULT_THREADS, deliveriesPerSecond / DELIVERIES_PER_THREAD_SECOND),
-                Runtime.getRuntime().availableProcessors());
     }
 
     private void createDocument(DocumentShare share) {

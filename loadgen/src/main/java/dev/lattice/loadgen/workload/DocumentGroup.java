@@ -104,6 +104,13 @@ public record DocumentGroup(
                 .sum();
     }
 
+    double computeDeliveriesPerSecond() {
+        return IntStream.range(0, documents)
+                .mapToDouble(index -> ((countTypists(index) - agents) * keysPerSecond + agents * AGENT_EDITS_PER_SECOND)
+                        * (countTypists(index) + countReaders(index)))
+                .sum();
+    }
+
     public int countAllTypists() {
         return IntStream.range(0, documents).map(this::countTypists).sum();
     }

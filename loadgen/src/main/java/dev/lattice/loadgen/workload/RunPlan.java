@@ -16,6 +16,9 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
      */
     private static final int MIN_TYPISTS_PER_GENERATOR = 10;
 
+    /** Keeps an event loop under half busy. */
+    private static final double DELIVERIES_PER_THREAD_SECOND = 1_000_000;
+
     /**
      * The clients that one generator runs on one document.
      *
@@ -82,6 +85,15 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
             }
         }
         return shares;
+    }
+
+    /** Returns the event loops for a generator's deliveries: at least {@code minCount}, but at most {@code coreCount}. */
+    public int computeThreadCount(int minCount, int coreCount) {
+        double deliveriesPerSecond = workload.groups().stream()
+                .mapToDouble(DocumentGroup::computeDeliveriesPerSecond)
+                .sum();
+        return (int) Math.min(
+                Math.max(minCount, deliveriesPerSecond / generatorCount / DELIVERIES_PER_THREAD_SECOND), coreCount);
     }
 
     public int countIdleConnections(int generatorIndex) {
