@@ -105,6 +105,9 @@ ZGC on JDK 17 lowered the steady p99 on real machines by about 10 ms, and made t
   The archive has 58 MB, takes 8 s to build, and is valid for one JDK build only. That is too much for a second beside the [warm-up](jit-warmup.md).
 - JDK 25's AOT cache with method profiles, trained on 25 s of the same room: 2.2 s of C2 in the window, against 2.0 s without. It stores profiles and no code, so the compiler still has all the work.
 - Compile thresholds of a fifth: 1.81 instead of 2.08 µs per delivery. That only moves compilation out of the measured window.
+- With every process warmed up, at a quarter of the peak on 32 idle cores, one run each:
+  - The default inlining saved the gateways' loops 0.4 cores of user time and the sequencers' 0.1, but the compilers took 0.4 more, and p99 with the first seconds rose from 74 to 275 ms.
+  - Three collector threads with a tenuring threshold of 1 lowered the sequencers' collection from 0.60 to 0.42 cores, and raised p99 from 54 to 63 ms. With a young generation of 600 MB too: 0.29 cores and 87 ms. What survives a pause sets its length.
 
 ## Collectors
 

@@ -36,6 +36,8 @@ Echoes of 8 bytes for 6 s, after 4 s of warm-up, on three cores that other work 
 So the relay adds 0.5 ms to a round trip. Its tail depends on free cores, which is why each report gives its lag: a mean of 0.3 ms per packet in the quietest runs, and 13 ms in the busiest.
 That lag leaves out the wait before a relay reads. A relay took about 100 us of CPU per packet at these rates, its start included. Under a quarter of the peak the relays will need several cores.
 
+Each relay now reads its clients' sockets once a millisecond, on one thread, which adds up to 1 ms each way. At a quarter of the peak the relays then took 4.4 to 6.9 cores, in a run that saturated the machine. I have no run of that size without it.
+
 ## Baseline
 
 The machine was busy: each run had three shared cores under a load average of 60 to 230, and was made once. The last three reported themselves invalid. The quarter of the peak has not been run.
