@@ -6,12 +6,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,18 +20,13 @@ import java.security.MessageDigest;
 import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** TLS for clients. Handshake signatures take about a millisecond each, so they run off the event loops. */
-final class ClientTls implements AutoCloseable {
-    private static final int THREADS_PER_EVENT_LOOP = 2;
-    private static final int MAX_QUEUED_TASKS_PER_THREAD = 64;
+/** The certificate and the TLS settings for clients. */
+final class ClientTls {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientTls.class);
 
@@ -38,21 +34,12 @@ final class ClientTls implements AutoCloseable {
     private record Identity(SslContext context, Instant expiry, String fileDigest) {}
 
     private final GatewayConfig.TlsFiles files;
-    private final ThreadPoolExecutor handshakeExecutor;
     private volatile Identity identity;
     private String lastWarning = "";
 
-    ClientTls(GatewayConfig.TlsFiles files, int eventLoopCount) {
+    ClientTls(GatewayConfig.TlsFiles files) {
         this.files = files;
         identity = loadIdentity(files, null);
-        int threadCount = THREADS_PER_EVENT_LOOP * eventLoopCount;
-        handshakeExecutor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory("gateway-tls", true));
     }
 
     /**
@@ -100,6 +87,10 @@ final class ClientTls implements AutoCloseable {
                             new ByteArrayInputStream(chain), new ByteArrayInputStream(key))
                     .protocols("TLSv1.3", "TLSv1.2")
                     .build();
+            if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+                // Enables session tickets, with random keys that BoringSSL rotates.
+                sessions.setTicketKeys(new OpenSslSessionTicketKey[0]);
+            }
             verifyHandshake(context);
             // Only the leaf counts: clients may reach a root without the chain's other certificates.
             return new Identity(context, Certificates.readExpiries(chain).get(0), fileDigest);
@@ -137,16 +128,6 @@ final class ClientTls implements AutoCloseable {
     }
 
     SslHandler createHandler(Channel channel) {
-        return identity.context().newHandler(channel.alloc(), handshakeExecutor);
-    }
-
-    /** Returns whether new connections should wait, so that those that give up meanwhile cost no signature. */
-    boolean isBacklogged() {
-        return handshakeExecutor.getQueue().size() > MAX_QUEUED_TASKS_PER_THREAD * handshakeExecutor.getCorePoolSize();
-    }
-
-    @Override
-    public void close() {
-        handshakeExecutor.shutdown();
+        return identity.context().newHandler(channel.alloc());
     }
 }

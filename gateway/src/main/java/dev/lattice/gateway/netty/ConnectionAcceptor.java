@@ -36,15 +36,15 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
     private final List<Worker> workers;
-    private final @Nullable ClientTls tls;
+    private final @Nullable TlsHandshakes handshakes;
     private final ArrayDeque<SocketChannel> waitingChannels = new ArrayDeque<>();
     private final ConnectionLimit limit;
     private int nextWorkerIndex;
     private boolean turnScheduled;
 
-    ConnectionAcceptor(List<Worker> workers, @Nullable ClientTls tls, ConnectionLimit limit) {
+    ConnectionAcceptor(List<Worker> workers, @Nullable TlsHandshakes handshakes, ConnectionLimit limit) {
         this.workers = workers;
-        this.tls = tls;
+        this.handshakes = handshakes;
         this.limit = limit;
     }
 
@@ -92,8 +92,8 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     }
 
     private void runTurn(ChannelHandlerContext context) {
-        boolean isBacklogged = tls != null && tls.isBacklogged();
-        for (int count = 0; !isBacklogged && count < REGISTRATIONS_PER_TURN && !waitingChannels.isEmpty(); count++) {
+
+        for (int count = 0; !isBacklogged() && count < REGISTRATIONS_PER_TURN && !waitingChannels.isEmpty(); count++) {
             registerChannel(waitingChannels.remove());
         }
         turnScheduled = !waitingChannels.isEmpty();
@@ -101,9 +101,13 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
             context.executor()
                     .schedule(
                             () -> runTurn(context),
-                            isBacklogged ? TLS_BACKLOG_INTERVAL_MICROS : TURN_INTERVAL_MICROS,
+                            isBacklogged() ? TLS_BACKLOG_INTERVAL_MICROS : TURN_INTERVAL_MICROS,
                             TimeUnit.MICROSECONDS);
         }
+    }
+
+    private boolean isBacklogged() {
+        return handshakes != null && handshakes.isBacklogged();
     }
 
     private void registerChannel(SocketChannel accepted) {
@@ -111,16 +115,18 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
         accepted.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         NettyTransport.limitUnsentBytes(accepted, MAX_UNSENT_BYTES);
+        accepted.closeFuture().addListener(future -> limit.removeConnection());
+        if (handshakes != null) {
+            handshakes.startHandshake(accepted, worker);
+            return;
+        }
         accepted.pipeline().addLast("initializer", new ChannelInitializer<SocketChannel>() {
             @Override
             protected void initChannel(SocketChannel channel) {
-                if (tls != null) {
-                    channel.pipeline().addLast("tls", tls.createHandler(channel));
-                }
                 HttpConnection.install(worker, channel);
             }
         });
-        accepted.closeFuture().addListener(future -> limit.removeConnection());
+
         worker.loop().getNettyLoop().register(accepted);
     }
 }

@@ -40,6 +40,7 @@ public final class GatewayServer implements AutoCloseable {
     private final Set<GatewayCore> readyCores = ConcurrentHashMap.newKeySet();
     private final ServerSocketChannel serverChannel;
     private final @Nullable ClientTls tls;
+    private final @Nullable TlsHandshakes handshakes;
     private final ConnectionLimit connectionLimit;
     private volatile boolean hasTokenKeys;
     private volatile boolean stopping;
@@ -47,7 +48,8 @@ public final class GatewayServer implements AutoCloseable {
     private GatewayServer(GatewayConfig config, ConnectionLimit connectionLimit) {
         this.connectionLimit = connectionLimit;
         this.config = config;
-        tls = config.tls() == null ? null : new ClientTls(config.tls(), config.eventLoopCount());
+        tls = config.tls() == null ? null : new ClientTls(config.tls());
+        handshakes = tls == null ? null : new TlsHandshakes(tls, config.eventLoopCount());
         serverChannel = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
     }
 
@@ -109,8 +111,8 @@ public final class GatewayServer implements AutoCloseable {
     public void close() {
         stopping = true;
         workers.forEach(worker -> worker.loop().close());
-        if (tls != null) {
-            tls.close();
+        if (handshakes != null) {
+            handshakes.close();
         }
     }
 
@@ -204,7 +206,7 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     private void bindPort() {
-        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), tls, connectionLimit));
+        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), handshakes, connectionLimit));
         workers.get(0).loop().getNettyLoop().register(serverChannel).syncUninterruptibly();
         ChannelFuture binding = serverChannel.bind(config.bindAddress()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
