@@ -1,8 +1,13 @@
 package dev.lattice.loadgen.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lattice.loadgen.BenchJson;
 import dev.lattice.loadgen.typing.ContractText;
 import dev.lattice.loadgen.workload.StoredDocuments;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.DeltaJson;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -10,11 +15,14 @@ import java.util.function.Consumer;
 public final class Preloader {
     private static final int MAX_CONCURRENCY = 32;
     private static final int TOTAL_CONCURRENCY = 1024;
+    private static final double EDITED_SHARE = 0.05;
+    private static final int MAX_EDIT_CHARACTERS = 40;
 
     private final GatewayApi api;
     private final StoredDocuments stored;
     private final LongAdder createdDocuments = new LongAdder();
     private final LongAdder createdCharacters = new LongAdder();
+    private final LongAdder addedEdits = new LongAdder();
 
     public Preloader(GatewayApi api, StoredDocuments stored) {
         this.api = api;
@@ -38,9 +46,10 @@ public final class Preloader {
                 doneCount -> progress.accept("Preloading: " + doneCount + " of " + count + " documents"));
         progress.accept(String.format(
                 Locale.ROOT,
-                "Preloaded %,d documents with %,d characters in %.1f s; %,d existed",
+                "Preloaded %,d documents with %,d characters and %,d edits in %.1f s; %,d existed",
                 createdDocuments.sum(),
                 createdCharacters.sum(),
+                addedEdits.sum(),
                 (System.nanoTime() - startNanos) / 1e9,
                 count - createdDocuments.sum()));
     }
@@ -56,6 +65,28 @@ public final class Preloader {
         if (api.createDocument(documentId, characters)) {
             createdDocuments.increment();
             createdCharacters.add(characters);
+            addHistory(documentId);
         }
+    }
+
+    /** Types a preamble, a few words per edit. Edit counts are exponentially distributed, and depend only on the ID. */
+    private void addHistory(String documentId) {
+        var random = new SplittableRandom(~documentId.hashCode());
+        long editCount = random.nextDouble() < EDITED_SHARE
+                ? Math.round(random.nextExponential() * stored.meanEdits() / EDITED_SHARE)
+                : 0;
+        int index = 0;
+        for (long clientSeq = 1; clientSeq <= editCount; clientSeq++) {
+            String text = ContractText.drawPassage(random, random.nextInt(2, MAX_EDIT_CHARACTERS));
+            ObjectNode edit = BenchJson.MAPPER
+                    .createObjectNode()
+                    .put("clientId", "preload")
+                    .put("clientSeq", clientSeq)
+                    .put("baseSeq", clientSeq)
+                    .set("delta", DeltaJson.toJson(Delta.insertAt(index, text)));
+            api.sendChange("POST", documentId + "/edits", edit.toString());
+            index += text.length();
+        }
+        addedEdits.add(editCount);
     }
 }

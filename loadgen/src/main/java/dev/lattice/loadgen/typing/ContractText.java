@@ -2,8 +2,9 @@ package dev.lattice.loadgen.typing;
 
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** Generates text that resembles a contract in vocabulary, structure and length. */
+/** Generates text that resembles a contract in vocabulary, structure, length and compressibility. */
 public final class ContractText {
     /** Real contracts reach about ten times their median length. */
     private static final double MAX_LENGTH_TO_MEDIAN = 10.3;
@@ -17,6 +18,13 @@ public final class ContractText {
             effective prior assign business amount interest period event required governing dispute waiver remedy \
             thereof, herein, agreement. law. notice, § 12.3 €250,000 “Effective” Société München naïve 合同 当事者 \
             договор 𠮷田 👍""".split(" ");
+
+    /** With this share of invented terms, zstd leaves a third of a contract of 50,000 characters, as it does of real ones. */
+    private static final double TERM_SHARE = 0.18;
+
+    private static final int TERM_COUNT = 2000;
+    private static final String CONSONANTS = "bcdfghlmnprstv";
+    private static final String VOWELS = "aeiou";
 
     private static final String CORPUS = generateWords(new SplittableRandom(0), 1 << 21);
 
@@ -61,12 +69,24 @@ public final class ContractText {
     }
 
     private static String generateWords(RandomGenerator random, int length) {
+        String[] terms =
+                Stream.generate(() -> generateTerm(random)).limit(TERM_COUNT).toArray(String[]::new);
         var text = new StringBuilder();
         while (text.length() < length) {
+            String[] words = random.nextDouble() < TERM_SHARE ? terms : WORDS;
             // Squaring favours the common words at the start of the list.
-            text.append(WORDS[(int) (WORDS.length * Math.pow(random.nextDouble(), 2))])
+            text.append(words[(int) (words.length * Math.pow(random.nextDouble(), 2))])
                     .append(' ');
         }
         return text.toString();
+    }
+
+    private static String generateTerm(RandomGenerator random) {
+        var term = new StringBuilder();
+        for (int count = random.nextInt(2, 5); count > 0; count--) {
+            term.append(CONSONANTS.charAt(random.nextInt(CONSONANTS.length())))
+                    .append(VOWELS.charAt(random.nextInt(VOWELS.length())));
+        }
+        return term.toString();
     }
 }
