@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * a request that follows a response is never delivered to a later start.
  */
 public final class Peer {
+    /** From this many losses in close succession, a peer waits 16 stable periods for shards. */
+    private static final int MAX_LOSS_COUNT = 4;
+
     private final NodeContext context;
     private final Hello hello;
     private final PeerListener listener;
@@ -37,6 +40,7 @@ public final class Peer {
     private LatencyMeter heartbeatMeter = new LatencyMeter();
     private @Nullable PeerRequest sentLeaseSet;
     private boolean sendScheduled;
+    private int lossCount;
     private boolean connected;
     private boolean reachable;
     private boolean eligible;
@@ -125,7 +129,13 @@ public final class Peer {
     public boolean isEligibleFor(int stablePeriodCount) {
         return isEligibleOwner()
                 && context.clock().getNanosSince(eligibleSinceNanos)
-                        >= stablePeriodCount * context.settings().stablePeriodNanos();
+                        >= Math.max(stablePeriodCount, countFlapPeriods())
+                                * context.settings().stablePeriodNanos();
+    }
+
+    /** Each loss of an owner pauses its documents, so a peer that flaps must be stable for longer before it owns any. */
+    private int countFlapPeriods() {
+        return lossCount < 2 ? 1 : 1 << lossCount;
     }
 
     public boolean isWritable() {
@@ -175,6 +185,7 @@ public final class Peer {
         }
         if (newIncarnation > incarnation) {
             closeLink();
+            lossCount = 0;
         }
         incarnation = newIncarnation;
         address = newAddress;
@@ -267,6 +278,10 @@ public final class Peer {
         }
         if (!reachable) {
             reachableSinceNanos = context.clock().getNanos();
+        } else if (!newReachable) {
+            boolean wasStable = context.clock().getNanosSince(reachableSinceNanos)
+                    > (2L << MAX_LOSS_COUNT) * context.settings().stablePeriodNanos();
+            lossCount = wasStable ? 1 : Math.min(lossCount + 1, MAX_LOSS_COUNT);
         }
         reachable = newReachable;
         eligible = newEligible;
