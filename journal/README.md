@@ -32,6 +32,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [backup](backup.md) | Online backup, restore, replica verification and generations |
 | [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
 | [degraded-nodes](degraded-nodes.md) | One outlier rule that takes the work from a slow node |
+| [site-faults](site-faults.md) | Slow, lossy, one-way and flapping links between sites; evictions that caused evictions |
 | [judging-nodes](judging-nodes.md) | Noticing stalls and loss, evicting the worst node, and probing within cells |
 | [latency-split](latency-split.md) | Measuring the latency that users get, and dividing it among client, gateway, owner and replicas |
 | [cells](cells.md) | Groups of sequencers and gateways, routing by document, and co-location |

@@ -33,6 +33,7 @@ final class ClusterRun {
     private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(2);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration WAIT_SAMPLE_INTERVAL = Duration.ofMillis(10);
 
     final ScheduleContext context;
     final SimulatedCluster cluster;
@@ -119,6 +120,19 @@ final class ClusterRun {
 
     void runFor(Duration duration) {
         context.getSimulation().runFor(duration);
+    }
+
+    /** Runs the cluster for {@code duration}, and returns the longest time that one of {@code editors} has waited. */
+    Duration measureLongestWait(List<Editor> editors, Duration duration) {
+        long maxWaitNanos = 0;
+        for (long count = duration.dividedBy(WAIT_SAMPLE_INTERVAL); count > 0; count--) {
+            runFor(WAIT_SAMPLE_INTERVAL);
+            long nowNanos = context.getNanoTime();
+            for (Editor editor : editors) {
+                maxWaitNanos = Math.max(maxWaitNanos, nowNanos - Math.min(nowNanos, editor.getOutstandingSinceNanos()));
+            }
+        }
+        return Duration.ofNanos(maxWaitNanos);
     }
 
     void waitUntil(String description, Duration timeout, BooleanSupplier condition) {

@@ -66,14 +66,6 @@ class GatewayLinkTest {
 
     /** Runs the cluster for 15 s. */
     private Duration measureLongestWait(List<Editor> editors) {
-        long maxWaitNanos = 0;
-        for (int step = 0; step < 1_500; step++) {
-            run.runFor(Duration.ofMillis(10));
-            for (Editor editor : editors) {
-                long nowNanos = context.getNanoTime();
-                maxWaitNanos = Math.max(maxWaitNanos, nowNanos - Math.min(nowNanos, editor.getOutstandingSinceNanos()));
-            }
-        }
-        return Duration.ofNanos(maxWaitNanos);
+        return run.measureLongestWait(editors, Duration.ofSeconds(15));
     }
 }

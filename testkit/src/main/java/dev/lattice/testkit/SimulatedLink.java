@@ -48,7 +48,8 @@ final class SimulatedLink implements Link {
         if (!closed && !reset) {
             byte[] bytes = frame.toBytes();
             long transmissionNanos = network.reserveBandwidth(process.getHost(), peerHost, bytes.length);
-            long retransmissionNanos = network.sampleRetransmissionNanos(process.getHost()) + transmissionNanos;
+            long retransmissionNanos =
+                    network.sampleRetransmissionNanos(process.getHost(), peerHost) + transmissionNanos;
             if (bytes.length > READ_BYTES) {
                 scheduleReadProgress(bytes.length / READ_BYTES, transmissionNanos);
             }

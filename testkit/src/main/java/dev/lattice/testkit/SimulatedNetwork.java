@@ -47,6 +47,7 @@ public final class SimulatedNetwork {
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Map<String, Impairment> impairments = new HashMap<>();
     private final Map<Route, Long> delayNanosByRoute = new HashMap<>();
+    private final Map<Route, Double> lossProbabilityByRoute = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
     private final Set<Route> preservedRoutes = new HashSet<>();
     private final Set<SimulatedLink> links = new LinkedHashSet<>();
@@ -114,6 +115,11 @@ public final class SimulatedNetwork {
     /** Delays only what {@code sourceHost} sends to {@code targetHost}. */
     public void delayRoute(String sourceHost, String targetHost, Duration delay) {
         delayNanosByRoute.put(new Route(sourceHost, targetHost), delay.toNanos());
+    }
+
+    /** Loses frames only of what {@code sourceHost} sends to {@code targetHost}, in place of that host's own loss. */
+    public void setRouteLoss(String sourceHost, String targetHost, double lossProbability) {
+        lossProbabilityByRoute.put(new Route(sourceHost, targetHost), lossProbability);
     }
 
     /** Makes all connections of {@code host} share these rates. A frame arrives only as a whole, as in a browser. */
@@ -219,9 +225,11 @@ public final class SimulatedNetwork {
     }
 
     /** Returns how long a frame of {@code host} waits for its retransmission, or 0 if it is not lost. */
-    long sampleRetransmissionNanos(String host) {
+    long sampleRetransmissionNanos(String host, String targetHost) {
         Impairment impairment = impairments.get(host);
-        return impairment != null && simulation.getRandom().nextDouble() < impairment.lossProbability()
+        Double lossProbability = lossProbabilityByRoute.getOrDefault(
+                new Route(host, targetHost), impairment == null ? null : impairment.lossProbability());
+        return lossProbability != null && simulation.getRandom().nextDouble() < lossProbability
                 ? RETRANSMISSION_NANOS
                 : 0;
     }

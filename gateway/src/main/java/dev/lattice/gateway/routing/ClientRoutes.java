@@ -55,6 +55,10 @@ public final class ClientRoutes {
         return router.isCutOff(router.getShard(documentId));
     }
 
+    public boolean isOwnerSilentFor(String documentId, long durationNanos) {
+        return router.isOwnerSilentFor(router.getShard(documentId), durationNanos);
+    }
+
     /**
      * Returns the route of one client, or null if there is no advice.
      *

@@ -14,6 +14,10 @@ final class RouteTable {
 
         @Nullable
         SequencerLink servingLink;
+
+        /** Stays set when the link closes. */
+        @Nullable
+        SequencerLink lastServingLink;
     }
 
     private final List<Route> routes;
@@ -30,6 +34,12 @@ final class RouteTable {
     @Nullable
     SequencerLink getServingLink(int shard) {
         return routes.get(shard).servingLink;
+    }
+
+    /** Returns whether the last known owner has been silent for {@code durationNanos}, without a successor. */
+    boolean isOwnerSilentFor(int shard, long durationNanos) {
+        SequencerLink link = routes.get(shard).lastServingLink;
+        return link != null && link.isSilentFor(durationNanos);
     }
 
     boolean hasSeenEpochStart(int shard) {
@@ -53,6 +63,7 @@ final class RouteTable {
         route.epochStartSeen = update.epoch() > route.servingEpoch && !source.isReadingFirstMap();
         route.servingEpoch = update.epoch();
         route.servingLink = source;
+        route.lastServingLink = source;
         return true;
     }
 

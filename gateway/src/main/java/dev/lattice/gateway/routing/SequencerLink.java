@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * The live link to one sequencer address. It reconnects by itself, and detects silence.
  *
  * <p>Silence is counted in ticks, not on the clock: a gateway that was itself paused must not blame the sequencer. It
- * counts from an unanswered probe, because a link that is not observed may be idle.
+ * counts from an unanswered probe, because a link that is not observed may be idle. A link that fails only toward the
+ * sequencer is never silent. It is closed once the sequencer has unlisted this gateway and a probe is overdue.
  */
 final class SequencerLink implements LinkListener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -68,6 +69,9 @@ final class SequencerLink implements LinkListener {
     private int ticksSinceFrame;
     private int ticksSinceProbe;
     private int ticksSinceNeeded;
+    private int unansweredProbeCount;
+    private int unansweredTicks;
+    private boolean isUnlisted;
     private int subscriptionCount;
     private boolean awaitingFrame = true;
     private int ticksInState;
@@ -172,6 +176,7 @@ final class SequencerLink implements LinkListener {
 
     void sendProbe(HealthReport report) {
         ticksSinceProbe = 0;
+        unansweredProbeCount++;
         awaitingFrame = true;
         send(new GatewayMessage.Probe(report));
     }
@@ -211,6 +216,7 @@ final class SequencerLink implements LinkListener {
         ticksSinceProbe = countTick(ticksSinceProbe);
         ticksSinceNeeded = subscriptionCount > 0 ? 0 : countTick(ticksSinceNeeded);
         silentTicks = awaitingFrame ? countTick(silentTicks) : 0;
+        unansweredTicks = unansweredProbeCount > 0 ? countTick(unansweredTicks) : 0;
         if (link == null) {
             if (ticksInState >= Math.min(failureCount, MAX_BACKOFF_TICKS)) {
                 connect();
@@ -220,6 +226,10 @@ final class SequencerLink implements LinkListener {
         } else if (nodeId != null && silentTicks == UNRESPONSIVE_TICKS) {
             LOGGER.warn("Sequencer {} at {} is silent", nodeId, address);
             listener.onUnresponsive(this);
+        } else if (isUnlisted && unansweredTicks >= UNRESPONSIVE_TICKS && silentTicks < UNRESPONSIVE_TICKS) {
+            LOGGER.warn("Sequencer {} at {} receives nothing from this gateway", nodeId, address);
+            silentTicks = unansweredTicks;
+            disconnect();
         }
     }
 
@@ -253,6 +263,12 @@ final class SequencerLink implements LinkListener {
             cell = map.cell();
             failureCount = 0;
             LOGGER.info("Connected to sequencer {} at {}", nodeId, address);
+        } else if (message instanceof OwnerMessage.ProbeReply) {
+            unansweredProbeCount = Math.max(0, unansweredProbeCount - 1);
+            unansweredTicks = 0;
+            isUnlisted = false;
+        } else if (message instanceof OwnerMessage.Gateways change) {
+            isUnlisted |= change.removedIds().contains(identity.gatewayId());
         }
         listener.onMessage(this, message);
     }
@@ -276,6 +292,8 @@ final class SequencerLink implements LinkListener {
         clusterId = ClusterIdentity.UNKNOWN_ID;
         heldMessages.clear();
         awaitingFrame = true;
+        unansweredProbeCount = 0;
+        isUnlisted = false;
         ticksInState = 0;
         failureCount++;
         queuedFrames.clear();

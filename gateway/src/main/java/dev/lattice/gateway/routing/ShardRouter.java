@@ -146,6 +146,10 @@ public final class ShardRouter {
                 && 2 * routes.countReachableShards() < routes.getShardCount();
     }
 
+    boolean isOwnerSilentFor(int shard, long durationNanos) {
+        return routes != null && routes.isOwnerSilentFor(shard, durationNanos);
+    }
+
     /** Returns whether the shard has an owner that started its epoch while the current link to it was open. */
     boolean hasSeenEpochStart(int shard) {
         return routes != null && routes.hasSeenEpochStart(shard);

@@ -348,6 +348,10 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         }
     }
 
+    boolean isInActiveDocument() {
+        return stream != null && stream.isActive();
+    }
+
     void sendMove() {
         moving = true;
         ServerMessage message =

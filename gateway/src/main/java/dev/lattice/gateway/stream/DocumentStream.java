@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One open document on one event loop: its subscription, its head and the sessions that use it. */
 final class DocumentStream extends TimerWheel.Task implements SubscriptionListener {
-    private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /**
      * After this long without heartbeats every client has left, although a partition may hide that. Their sessions would
@@ -31,6 +31,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     private static final long OUTAGE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** Keeps the tail for a client that reconnects. */
+    private static final long ACTIVITY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long UNUSED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long NONE = -1;
@@ -65,6 +67,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private boolean frozen;
     private boolean hasHadConflicts;
     private long unusedSinceNanos;
+    private long activeUntilNanos;
     private boolean closed;
 
     @SuppressWarnings("NullAway") // The collaborators only store their reference to this stream.
@@ -211,6 +214,11 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fetcher.addWaiter(reader.getSession(), reader::getReadCursor, reader::sendBacklog);
     }
 
+    /** Returns whether the document was edited within the last {@link #ACTIVITY_NANOS}. */
+    boolean isActive() {
+        return context.loop().getNanoTime() < activeUntilNanos;
+    }
+
     List<StreamReader> listReaders() {
         return fanOuts.size() == 1
                 ? fanOuts.get(0).getReaders()
@@ -298,6 +306,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     @Override
     public void onEntries(long firstSeq, List<byte[]> entries, int replicationMicros) {
         latency.handleEntries(entries, replicationMicros, readerCount);
+        if (!entries.isEmpty()) {
+            activeUntilNanos = context.loop().getNanoTime() + ACTIVITY_NANOS;
+        }
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
         hub.flushScheduler.scheduleFlushes(fanOuts, readerCount, replicationMicros);

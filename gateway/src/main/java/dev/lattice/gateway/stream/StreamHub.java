@@ -45,6 +45,8 @@ public final class StreamHub {
     /** Null unless the gateway is degraded. */
     private @Nullable DegradedAdmission degradedAdmission;
 
+    private @Nullable DegradedMoves<ClientSession> degradedMoves;
+
     public StreamHub(StreamContext context) {
         this.context = context;
         entryBudget = new EntryCacheBudget(MAX_ENTRY_CACHE_BYTES, context.metrics());
@@ -126,17 +128,21 @@ public final class StreamHub {
     public void setDegraded(boolean degraded) {
         degradedAdmission = degraded ? new DegradedAdmission() : null;
         context.metrics().degradedLoops.add(degraded ? 1 : -1);
-        if (!degraded) {
-            return;
+        if (degradedMoves != null) {
+            degradedMoves.cancelMoves();
+            degradedMoves = null;
         }
-        for (ClientSession session : List.copyOf(sessions)) {
-            if (session.isOpen()) {
-                // The moves are not paced, because this event loop may get few more turns.
-                context.metrics().moves.increment();
-                session.sendMove();
-            } else {
-                session.fail(createDegradedRefusal());
-            }
+        if (degraded) {
+            sessions.stream()
+                    .filter(session -> !session.isOpen())
+                    .toList()
+                    .forEach(session -> session.fail(createDegradedRefusal()));
+            degradedMoves = new DegradedMoves<>(
+                    context.loop(), sessions, ClientSession::isOpen, ClientSession::isInActiveDocument, session -> {
+                        context.metrics().moves.increment();
+                        session.sendMove();
+                    });
+            degradedMoves.moveDueClients();
         }
     }
 
@@ -146,7 +152,9 @@ public final class StreamHub {
 
     /** Throws a {@link RefusalException} if the client should try another gateway. */
     void requireAdmission(String documentId, ClientMessage.Open open) {
-        if (context.routes().isCutOff(documentId)) {
+        // After a cut between two sites, a client would otherwise wait out the timeout at each gateway of its site.
+        if (context.routes().isCutOff(documentId)
+                || context.routes().isOwnerSilentFor(documentId, DocumentStream.CUT_OFF_NANOS)) {
             throw DocumentStream.createCutOffRefusal(documentId);
         }
         if (degradedAdmission != null

@@ -3,11 +3,12 @@ package dev.lattice.runtime.health;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,12 @@ final class DegradedNodes {
 
     private static final int MAX_SHARE_DIVISOR = 3;
 
+    /** After an eviction, the others take over its clients or shards for about this long, which can make them outliers. */
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** An outlier needs three slow seconds, so one that is reported this soon after an eviction was slow before it. */
+    private static final long COINCIDENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** A node's latest eviction. {@code lastReportNanos} is when it was last an outlier during that. */
     private record Eviction(long startNanos, long lastReportNanos, long probationNanos) {
         long getEndNanos() {
@@ -42,6 +49,11 @@ final class DegradedNodes {
     private Map<String, Long> delayMillisByOutlier = Map.of();
     private List<String> nodeIds = List.of();
 
+    /** The nodes that any observer has reported at about {@link #settlingStartNanos}. */
+    private final Set<String> suspectIds = new HashSet<>();
+
+    private long settlingStartNanos = Long.MIN_VALUE / 2;
+
     /** Returns the degraded nodes, in the order of their IDs. */
     List<String> listNodeIds() {
         return nodeIds;
@@ -53,21 +65,25 @@ final class DegradedNodes {
      * @param memberIds the cell's live nodes, which take each other's work
      * @param hasForeignPeer whether another cell has a healthy node, which can take the work of a cell's only node
      * @param reports the outliers and their delays, according to each observer that has a vote
-     * @param slowLinkEnds the nodes behind a slow link, which count as the least of outliers while there is no other
+     * @param slowLinkEnds the nodes behind a slow link, with their ranks, which count as outliers while there is no other
      */
     void updateNodes(
             long nowNanos,
             Collection<String> memberIds,
             boolean hasForeignPeer,
             Collection<Map<String, Long>> reports,
-            Collection<String> slowLinkEnds) {
+            Map<String, Long> slowLinkEnds) {
         evictions.values().removeIf(eviction -> nowNanos - eviction.getEndNanos() > HISTORY_NANOS);
         delayMillisByOutlier = findMajorityOutliers(memberIds, reports);
         if (delayMillisByOutlier.isEmpty()) {
-            delayMillisByOutlier = memberIds.stream()
-                    .filter(slowLinkEnds::contains)
-                    .collect(Collectors.toMap(nodeId -> nodeId, nodeId -> 1L));
+            delayMillisByOutlier = new TreeMap<>(slowLinkEnds);
+            delayMillisByOutlier.keySet().retainAll(memberIds);
         }
+        if (nowNanos - settlingStartNanos <= COINCIDENCE_NANOS) {
+            reports.forEach(report -> suspectIds.addAll(report.keySet()));
+            suspectIds.addAll(delayMillisByOutlier.keySet());
+        }
+        boolean isSettling = nowNanos - settlingStartNanos < SETTLING_NANOS;
         boolean hasHealthyPeer =
                 memberIds.size() == 1 ? hasForeignPeer : delayMillisByOutlier.size() < memberIds.size();
         List<String> degradedIds = Stream.concat(
@@ -76,13 +92,29 @@ final class DegradedNodes {
                         delayMillisByOutlier.keySet().stream())
                 .distinct()
                 .sorted(Comparator.comparingLong(nodeId -> -computePriority(nodeId, nowNanos)))
-                .limit(hasHealthyPeer ? Math.max(1, memberIds.size() / MAX_SHARE_DIVISOR) : 0)
+                .limit(hasHealthyPeer ? computeCap(memberIds.size(), isSettling) : 0)
                 .sorted()
                 .toList();
         degradedIds.stream()
                 .filter(delayMillisByOutlier::containsKey)
                 .forEach(nodeId -> restartProbation(nodeId, nowNanos));
+        if (!isSettling && !nodeIds.containsAll(degradedIds)) {
+            settlingStartNanos = nowNanos;
+            suspectIds.clear();
+        }
         nodeIds = degradedIds;
+    }
+
+    /** While an eviction settles, a node that has become slow since can replace a degraded one, but adds to none. */
+    private long computeCap(int memberCount, boolean isSettling) {
+        long cap = memberCount / MAX_SHARE_DIVISOR;
+        if (isSettling) {
+            long suspectCount = delayMillisByOutlier.keySet().stream()
+                    .filter(nodeId -> suspectIds.contains(nodeId) && !nodeIds.contains(nodeId))
+                    .count();
+            cap = Math.min(cap, nodeIds.size() + suspectCount);
+        }
+        return Math.max(1, cap);
     }
 
     private static Map<String, Long> findMajorityOutliers(

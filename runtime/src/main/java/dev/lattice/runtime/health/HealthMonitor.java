@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * A gateway's or sequencer's part in finding degraded nodes. It <em>observes</em> some nodes of the other role, and tells
@@ -32,12 +31,18 @@ public final class HealthMonitor {
         /** Returns the nodes of the other role that are outliers because they are silent. They may have no link. */
         Collection<String> listSilentNodes();
 
-        /** Returns whether this role's end of a single slow link gives up its work. */
+        /** Returns whether this role's end of a slow link is the first to give up its work. */
         boolean yieldsOnSlowLink();
 
         /** Called when any of the monitor's lists has changed. */
         void onVerdictsChanged();
     }
+
+    /** Over twice the rank of the other ends of slow links, so it displaces those that are already degraded. */
+    private static final long PREFERRED_RANK = 3;
+
+    /** A sequencer yields to slow links if they reach one in this many of the gateways that still work. */
+    private static final int MAX_SLOW_SHARE_DIVISOR = 3;
 
     private final EventLoop loop;
     private final String cell;
@@ -211,20 +216,36 @@ public final class HealthMonitor {
                 .map(link -> link.report.outliers())
                 .toList();
         boolean hasForeignPeer = cellsByNode.size() > memberIds.size() + degradedIds.size();
-        degradedInCell.updateNodes(loop.getNanoTime(), memberIds, hasForeignPeer, votes, listSlowLinkEnds());
+        degradedInCell.updateNodes(loop.getNanoTime(), memberIds, hasForeignPeer, votes, rankSlowLinkEnds());
         degradedIds.addAll(degradedInCell.listNodeIds());
         return List.copyOf(degradedIds);
     }
 
-    /** Returns the nodes of this role that are slow all the time for some observer that has work. */
-    private Set<String> listSlowLinkEnds() {
-        return selectReporters(
-                        link -> role.yieldsOnSlowLink() && link.isVoter() && !degradedObserved.contains(link.nodeId))
-                .stream()
-                .flatMap(link -> link.report.outliers().entrySet().stream())
-                .filter(outlier -> TimeUnit.MILLISECONDS.toNanos(outlier.getValue()) >= OutlierDetector.SLOW_NANOS)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+    /**
+     * Returns the nodes of this role that give up their work for a slow link, with their ranks. A slow link between two
+     * sites needs one site's gateways and its sequencer to do so. All judges therefore prefer the gateways that the same
+     * observer reports. The sequencer follows, because the other site's gateways keep working and report it.
+     */
+    private Map<String, Long> rankSlowLinkEnds() {
+        List<List<String>> reports =
+                selectReporters(link -> link.isVoter() && !degradedObserved.contains(link.nodeId)).stream()
+                        .map(link -> link.report.outliers().entrySet().stream()
+                                .filter(outlier ->
+                                        TimeUnit.MILLISECONDS.toNanos(outlier.getValue()) >= OutlierDetector.SLOW_NANOS)
+                                .map(Map.Entry::getKey)
+                                .toList())
+                        .toList();
+        var ranks = new TreeMap<String, Long>();
+        if (role.yieldsOnSlowLink()) {
+            for (List<String> report : reports) {
+                long rank = ranks.isEmpty() ? PREFERRED_RANK : 1;
+                report.forEach(nodeId -> ranks.putIfAbsent(nodeId, rank));
+            }
+        } else if (!degradedObserved.isEmpty()) {
+            reports.forEach(report -> report.forEach(nodeId -> ranks.merge(nodeId, 1L, Long::sum)));
+            ranks.values().removeIf(reportCount -> MAX_SLOW_SHARE_DIVISOR * reportCount < reports.size());
+        }
+        return ranks;
     }
 
     /** Returns one link to each node that satisfies {@code condition} and whose report is current. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Each letter is a node. How often a report repeats it is its delay. */
 class DegradedNodesTest {
     private final DegradedNodes nodes = new DegradedNodes();
-    private Set<String> slowLinkEnds = Set.of();
+    private Map<String, Long> slowLinkEnds = Map.of();
     private boolean hasForeignPeer;
     private long nowSeconds;
 
@@ -127,9 +126,37 @@ class DegradedNodesTest {
 
     @Test
     void endOfSlowLinkIsDegradedUntilMajorityReportsAnotherNode() {
-        slowLinkEnds = Set.of("a");
+        slowLinkEnds = Map.of("a", 1L);
         assertThat(judge("abc", "a", "", "")).isEqualTo("a");
         assertThat(judge("abc", "ab", "b", "b")).isEqualTo("b");
+    }
+
+    @Test
+    void nodesThatBecomeSlowAfterEvictionAddToItOnlyOnceItHasSettled() {
+        while (nowSeconds < 4) {
+            judge("abcdefghi", "aa");
+        }
+        while (nowSeconds < 60) {
+            assertThat(judge("abcdefghi", "aabc")).isEqualTo("a");
+        }
+        assertThat(judge("abcdefghi", "aabc")).isEqualTo("abc");
+    }
+
+    @Test
+    void nodeThatWasSlowBeforeEvictionJoinsIt() {
+        judge("abcdefghi", "a", "ab", "a");
+        judge("abcdefghi", "a", "ab", "a");
+        nowSeconds += 10;
+
+        assertThat(judge("abcdefghi", "abc", "abc", "abc")).isEqualTo("ab");
+    }
+
+    @Test
+    void muchSlowerNodeReplacesEvictedOneThatIsSettling() {
+        judge("abcdefghi", "a");
+        nowSeconds += 10;
+
+        assertThat(judge("abcdefghi", "abbb")).isEqualTo("b");
     }
 
     /** Advances by one second, and returns the degraded nodes. */

@@ -1,0 +1,33 @@
+# Faults between sites
+
+## Problem
+
+[Judging nodes](judging-nodes.md) assumed that a node is slow for everybody. Between sites, links fail instead. And on [real machines](where-the-time-goes.md), one slow gateway's eviction spread to six or seven.
+
+`SiteTest` simulates one cell on three sites 15 ms apart, each with a sequencer and two gateways, and 18 typists at 80 ms. The table has the longest wait of any of them, for one seed. Each row needed only its own change.
+
+| Fault | Before | Change | After |
+|---|---|---|---|
+| None, with round trips up to 70 ms, also uneven ones | No eviction, no move | None | The same |
+| A site receives but cannot send | **10.6 s**, which breaks promise 4 | A gateway closes a link that fails one way | 2.3 s |
+| One direction between two sites is cut | 7.4 s | The same | 4.0 s |
+| The same, and the client moves to its site's other gateway | 7.1 s, with that change | A gateway refuses an open at once if the owner has been silent for 3 s | Under 5 s |
+| A site sends but cannot receive | 1.7 s | None | 1.7 s |
+| Both directions between two sites are cut | 4.5 s | None | 4.5 s |
+| 300 ms between two sites | 460 to 860 ms for as long as it lasts | One site yields | Under 190 ms from 10 s |
+| 5% loss between two sites | About 500 ms for as long as it lasts, in one of two runs | The same | 170 to 230 ms from 10 s, in ten seeds: a commit still waits up to 55 ms for the replica behind that link |
+| A site is cut off for 8 s of every 16 | Its shards returned and failed over in each period: 24 takeovers in 100 s | A longer stable period | 6 takeovers |
+
+## Choices
+
+- **One-way cuts.** The sequencer's own probes kept the link from looking silent. Counting only replies was rejected, because a reply can queue behind megabytes on a working link. The sequencer already unlists a gateway from which nothing arrives for 1.5 s,
+  so that message plus an overdue probe is the proof, and needs no new field. A gateway that was paused has no overdue probe, since it counts in ticks.
+- **Slow links.** Each site's gateways heard their local sequencer first, judged the other site's gateways degraded, and kept that verdict. So every sequencer logged evictions and no client moved.
+  Evicting one site's gateways is not enough either: the other site's still cross the link to its sequencer. Both sites' gateways would exceed the cap of a third. All judges now prefer the gateways that the first sequencer by ID reports,
+  and a sequencer yields to a third of the working gateways once a gateway is degraded. With uneven sites, the caps can leave some clients on the slow link.
+- **Flapping.** A lost sequencer is no member, so it never had a probation. Giving it one was rejected: the monitor cannot tell a cut from a restart, and a cluster would be unhealthy after every second restart. The log knows incarnations, so `Peer` doubles its stable period.
+  Clients still return to the site's gateways after their own doubling delay, and each such return can cost one pause of 1.4 s.
+- **Moves.** A degraded gateway asked all clients to move at once, although about 95% of the peak's connections are idle. Active documents now go first and idle clients over 60 s, so an eviction of 11 s moves a fifth of them.
+- **Cascades.** For 60 s after an eviction, the number of degraded nodes grows only by those that some observer reported within 2 s of it. A node that fails independently in that minute must be twice as slow as the degraded one to replace it, or wait.
+
+The last two have unit tests only. The cascade itself needs many machines, and was not repeated.
