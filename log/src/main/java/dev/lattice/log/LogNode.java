@@ -48,6 +48,11 @@ public final class LogNode implements ReplicatedLog {
     }
 
     @Override
+    public boolean isStoreLagging() {
+        return joined != null && joined.host().isStoreLagging();
+    }
+
+    @Override
     public boolean hasQuorum(int shard) {
         return joined != null && joined.host().hasQuorum(shard);
     }

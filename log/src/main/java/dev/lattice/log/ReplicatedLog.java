@@ -33,6 +33,9 @@ public interface ReplicatedLog {
     /** Returns whether a served shard admits new entries. It does not while its backlog is full. */
     boolean canAppend(int shard);
 
+    /** Returns whether bulk writes should wait for this node's store. That happens long before {@link #canAppend} fails. */
+    boolean isStoreLagging();
+
     /** Returns whether this node serves {@code shard} and a quorum answered it within the lease timeout. */
     boolean hasQuorum(int shard);
 

@@ -319,6 +319,20 @@ class StorageTest {
         cluster.waitUntil("room in the backlog", () -> owner.getLog().canAppend(0));
     }
 
+    @Test
+    void reportsLaggingStoreUntilBulkWritesAreApplied() {
+        LogCluster wideCluster = LogCluster.startCluster(1, 18, LogSettings.DEFAULT);
+        TestNode node = wideCluster.getNode(0);
+        assertThat(node.getLog().isStoreLagging()).isFalse();
+
+        wideCluster.streamShards().forEach(shard -> node.getUser().tryAppend(shard, 3 * MEBIBYTE));
+
+        assertThat(wideCluster.getSimulation().runUntil(node.getLog()::isStoreLagging, Duration.ofSeconds(1)))
+                .isTrue();
+        assertThat(wideCluster.streamShards()).allMatch(node.getLog()::canAppend);
+        wideCluster.waitUntil("the applies", () -> !node.getLog().isStoreLagging());
+    }
+
     private long countCopiesAfterAbsence(Duration absence) {
         TestNode follower = cluster.getNode(2);
         follower.kill();

@@ -74,6 +74,11 @@ final class FakeLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isStoreLagging() {
+        return false;
+    }
+
+    @Override
     public boolean hasQuorum(int shard) {
         return serving && hasQuorum;
     }

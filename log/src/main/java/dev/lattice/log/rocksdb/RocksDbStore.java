@@ -46,7 +46,11 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Small, because active documents are in the heap and the page cache holds the compressed blocks. */
     private static final long BLOCK_CACHE_BYTES = 8 << 20;
 
-    private static final long MEMTABLE_BYTES = 16 << 20;
+    /** Only bulk writes fill one between two checkpoints. With {@link #BASE_LEVEL_BYTES}, see journal/imports.md. */
+    private static final long MEMTABLE_BYTES = 64 << 20;
+
+    /** About the size of level 0 when it is compacted. */
+    private static final long BASE_LEVEL_BYTES = 512 << 20;
 
     /** Tells the next start that the database is damaged, which opening it would not reveal. */
     private static final String DAMAGE_MARKER_FILE = "DAMAGED";
@@ -179,6 +183,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 .setLevel0FileNumCompactionTrigger(10)
                 .setLevel0SlowdownWritesTrigger(30)
                 .setLevel0StopWritesTrigger(48)
+                .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
                 .setMaxBackgroundJobs(3)
                 // Writing files out gradually keeps a compaction from delaying the journal's fsync.
                 .setBytesPerSync(1 << 20)

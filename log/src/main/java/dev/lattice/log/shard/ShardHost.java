@@ -175,6 +175,10 @@ public final class ShardHost {
                         || storage.getUnappliedBytes() < settings.maxNodeBacklogBytes());
     }
 
+    public boolean isStoreLagging() {
+        return storage.isStoreLagging();
+    }
+
     public boolean hasQuorum(int shard) {
         Ownership ownership = shards.get(shard).findServingOwnership();
         return ownership != null && ownership.hasQuorum();

@@ -25,6 +25,7 @@ final class BackgroundApplier {
     private final BitSet applyingShards = new BitSet();
     private final long[] dueNanos;
     private final long[] holdEndNanos;
+    private long applyingBytes;
 
     BackgroundApplier(
             NodeContext context,
@@ -68,14 +69,24 @@ final class BackgroundApplier {
         holdEndNanos[shard] = context.clock().getNanos() + context.settings().leaseTimeoutNanos();
     }
 
-    /** Starts the applies that are due, or all that wait if {@code urgent}, which also ends their holds. */
-    void startDueApplies(List<Replica> replicas, boolean urgent) {
+    /** Returns whether the store is behind by over an eighth of the node's backlog, in entries that it has been given. */
+    boolean isLagging() {
+        return applyingBytes > context.settings().maxNodeBacklogBytes() / 8;
+    }
+
+    /**
+     * Starts the applies that are due. From a sixteenth of the node's backlog, which only bulk writes reach, it starts all
+     * that wait without a hold, and from a half it ends the holds too.
+     */
+    void startDueApplies(List<Replica> replicas, long unappliedBytes) {
         long nowNanos = context.clock().getNanos();
+        boolean isBulk = unappliedBytes > context.settings().maxNodeBacklogBytes() / 16;
+        boolean urgent = unappliedBytes > context.settings().maxNodeBacklogBytes() / 2;
         for (int shard = waitingShards.nextSetBit(0); shard >= 0; shard = waitingShards.nextSetBit(shard + 1)) {
             if (urgent) {
                 holdEndNanos[shard] = Long.MIN_VALUE;
             }
-            if (urgent || dueNanos[shard] <= nowNanos) {
+            if ((isBulk && holdEndNanos[shard] <= nowNanos) || dueNanos[shard] <= nowNanos) {
                 startApply(replicas.get(shard));
             }
         }
@@ -91,6 +102,7 @@ final class BackgroundApplier {
         LogTail tail = replica.getTail();
         EntryBatch entries = tail.readBatch(tail.getBase().index(), replica.getCommitIndex(), computeBatchBytes(tail));
         long resetCount = replica.getResetCount();
+        applyingBytes += countBytes(entries);
         // The store must not get ahead of the journal, or recovery would find a tail that does not connect to it.
         groupCommit.runAfterSync(() -> submitEntries(replica, resetCount, entries));
     }
@@ -103,7 +115,7 @@ final class BackgroundApplier {
 
     private void submitEntries(Replica replica, long resetCount, EntryBatch entries) {
         if (replica.getResetCount() != resetCount || replica.getState().needsCopy()) {
-            finishApply(replica);
+            finishApply(replica, entries);
             return;
         }
         int shard = replica.getShard();
@@ -117,7 +129,7 @@ final class BackgroundApplier {
                         replica.discardAppliedEntries(entries.getLastIndex());
                         onApplied.accept(replica);
                     }
-                    finishApply(replica);
+                    finishApply(replica, entries);
                 },
                 failure -> {
                     if (failure.isCorruption() && replica.getResetCount() == resetCount) {
@@ -127,7 +139,14 @@ final class BackgroundApplier {
                 });
     }
 
-    private void finishApply(Replica replica) {
+    private static long countBytes(EntryBatch entries) {
+        return entries.entries().stream()
+                .mapToLong(entry -> entry.payload().length)
+                .sum();
+    }
+
+    private void finishApply(Replica replica, EntryBatch entries) {
+        applyingBytes -= countBytes(entries);
         applyingShards.clear(replica.getShard());
         if (hasEntriesToApply(replica)) {
             scheduleApply(replica);

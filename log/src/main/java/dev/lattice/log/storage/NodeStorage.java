@@ -86,6 +86,10 @@ public final class NodeStorage {
         applier.holdTail(shard);
     }
 
+    public boolean isStoreLagging() {
+        return applier.isLagging();
+    }
+
     public long getUnappliedBytes() {
         return unappliedBytes;
     }
@@ -117,7 +121,7 @@ public final class NodeStorage {
     }
 
     public void handleTick(IntPredicate isBeingCopied) {
-        applier.startDueApplies(replicas, unappliedBytes > context.settings().maxNodeBacklogBytes() / 2);
+        applier.startDueApplies(replicas, unappliedBytes);
         retention.deleteExpiredBatches(isBeingCopied);
         compactor.compactIfDue();
         purger.purgeIfDue(replicas);

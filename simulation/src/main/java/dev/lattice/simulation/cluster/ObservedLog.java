@@ -53,6 +53,11 @@ final class ObservedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean isStoreLagging() {
+        return log.isStoreLagging();
+    }
+
+    @Override
     public boolean hasQuorum(int shard) {
         return log.hasQuorum(shard);
     }
