@@ -11,6 +11,7 @@ import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.link.GatewayRoster;
+import dev.lattice.sequencer.link.ImportQueue;
 import dev.lattice.sequencer.link.KeyedRequests;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
@@ -108,6 +109,7 @@ public final class SequencerNode {
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata(), revocationStore),
                     new KeyedRequests(shards),
+                    new ImportQueue(environment.loop(), log::isStoreLagging),
                     metrics);
             var health = new SequencerHealth(environment, log, directory, shards.getStampClock());
             var gateways = new GatewayRoster(environment.loop());

@@ -37,13 +37,28 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
 
     static void handleRequest(
             ServiceContext context, String documentId, DocumentRequest.Create request, Responder respond) {
-        admitRequest(
-                context, documentId, request.content().length, respond, creation -> creation.validateContent(request));
+        context.imports()
+                .addRequest(
+                        respond,
+                        admitted -> admitRequest(
+                                context,
+                                documentId,
+                                request.content().length,
+                                admitted,
+                                creation -> creation.validateContent(request)));
     }
 
     static void handlePart(
             ServiceContext context, String documentId, DocumentRequest.StagePart part, Responder respond) {
-        admitRequest(context, documentId, part.bytes().length, respond, creation -> creation.appendPart(part));
+        context.imports()
+                .addRequest(
+                        respond,
+                        admitted -> admitRequest(
+                                context,
+                                documentId,
+                                part.bytes().length,
+                                admitted,
+                                creation -> creation.appendPart(part)));
     }
 
     static void handleCompletion(

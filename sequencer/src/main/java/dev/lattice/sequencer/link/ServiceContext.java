@@ -18,4 +18,5 @@ public record ServiceContext(
         ShardDirectory directory,
         RevocationRelay revocations,
         KeyedRequests keyedRequests,
+        ImportQueue imports,
         SequencerMetrics metrics) {}
