@@ -14,3 +14,8 @@ Each deleted document had its own two compactions, and a compaction rewrites who
 
 A plan costs at most about one rewrite of the store, and a lone deletion costs what it did. The pause after a compaction is now its own duration instead of four times that, because a plan ends.
 The purges are deleted only after the plan's last compaction, so a restart repeats the plan.
+
+## Measurement
+
+One run on three busy cores: 10,000 of 40,000 real-length contracts were deleted in 17 s. All their purges had ended 11 min 14 s after the last deletion, of which 10 minutes are the retention.
+The sequencer wrote 0.96 GB for that, and its store of 1.0 GB shrank to 0.5 GB. A store of 2 million contracts was not tried.

@@ -30,4 +30,4 @@
 - **Moves.** A degraded gateway asked all clients to move at once, although about 95% of the peak's connections are idle. Active documents now go first and idle clients over 60 s, so an eviction of 11 s moves a fifth of them.
 - **Cascades.** For 60 s after an eviction, the number of degraded nodes grows only by those that some observer reported within 2 s of it. A node that fails independently in that minute must be twice as slow as the degraded one to replace it, or wait.
 
-The last two have unit tests only. The cascade itself needs many machines, and was not repeated.
+The moves and cascades have unit tests only. The cascade itself needs many machines, and was not repeated.
