@@ -53,7 +53,11 @@ class DocumentCheckerTest {
 
     @Test
     void failsWhenLogReordersTwoEdits() {
-        Collections.swap(session.log, 500, 501);
+        int index = 500;
+        while (doEditsCommute(index, index + 1)) {
+            index++;
+        }
+        Collections.swap(session.log, index, index + 1);
 
         assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER, Check.TEXT);
     }
@@ -219,5 +223,15 @@ class DocumentCheckerTest {
         session.addClient(session.log, session.document.toDelta());
 
         assertThat(session.findFailedChecks()).containsExactly(Check.TEXT);
+    }
+
+    /** Such as two equal letters, or two backspaces, whose order does not show in the text. */
+    private boolean doEditsCommute(int firstIndex, int secondIndex) {
+        Delta first = DeltaCodec.decode(session.log.get(firstIndex).delta());
+        Delta second = DeltaCodec.decode(session.log.get(secondIndex).delta());
+        Delta content = Delta.insertAt(0, "0123456789".repeat(1000));
+        return content.compose(first)
+                .compose(second)
+                .equals(content.compose(second).compose(first));
     }
 }
