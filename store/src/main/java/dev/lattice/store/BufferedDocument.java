@@ -4,30 +4,49 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import java.util.Arrays;
 
 /**
- * A {@link Document} that collects consecutive keystrokes in a few small buffers, and inserts each buffer into the rope as
- * one edit. A rope edit copies a leaf and its path, which for thousands of documents means cache misses and garbage that
- * survives collections. See journal/sequencer-hot-path.md.
+ * A {@link Document} that collects each typist's consecutive keystrokes in a small buffer, a <em>run</em>, and inserts it into the rope as
+ * one edit. A rope edit copies a leaf and its path, which means cache misses and garbage that survives collections. See
+ * journal/sequencer-hot-path.md.
  *
  * <p>Only an edit that is certainly valid is buffered. Any other goes to the document, which decides.
  */
 public final class BufferedDocument {
-    private static final int MAX_RUN_COUNT = 4;
+    private static final int MIN_RUN_CAPACITY = 4;
+    private static final int MAX_RUN_COUNT = 1024;
     private static final int MAX_RUN_LENGTH = 64;
 
-    private final Document document;
+    /** Keeps the buffers at half the size of the text or less. */
+    private static final int DOCUMENT_LENGTH_PER_RUN = 4 * MAX_RUN_LENGTH;
 
-    // Run r inserts runLengths[r] units from runText[r * MAX_RUN_LENGTH] at runIndexes[r] of the document. Indexes
-    // ascend.
-    private final int[] runIndexes = new int[MAX_RUN_COUNT];
-    private final int[] runLengths = new int[MAX_RUN_COUNT];
-    private final Attributes[] runAttributes = new Attributes[MAX_RUN_COUNT];
-    private final char[] runText = new char[MAX_RUN_COUNT * MAX_RUN_LENGTH];
+    /** A larger edit flushes every run, so that it is never applied twice. */
+    private static final int MAX_LOCAL_COMPONENT_COUNT = 16;
+
+    private static final int MAX_LOCAL_LENGTH = 4096;
+
+    // The fields of a run in `runs`. It inserts LENGTH units, which are in its SLOT, at INDEX of the document.
+    private static final int INDEX = 0;
+    private static final int LENGTH = 1;
+    private static final int SLOT = 2;
+    private static final int STRIDE = 3;
+
+    private Document document;
+
+    /** In the order of their indexes. The slots after {@link #runCount} are the free ones. */
+    private int[] runs = {};
+
+    private Attributes[] slotAttributes = {};
+    private char[] slotText = {};
     private int runCount;
     private int length;
     private long formatBytes;
+
+    /** An upper bound of the format bytes that the runs add. */
+    private long runFormatBytes;
 
     /** Takes ownership of {@code document}. */
     public BufferedDocument(Document document) {
@@ -37,7 +56,8 @@ public final class BufferedDocument {
 
     /** Like {@link Document#apply}, for an edit whose inserts have passed {@link Schema#validateEdit}. */
     public void apply(Delta edit) {
-        if (!tryBufferEdit(edit)) {
+        if (!tryBufferEdit(edit) && !tryApplyBetweenRuns(edit)) {
+            flushRuns();
             document.apply(edit);
             refreshSize();
         }
@@ -45,7 +65,8 @@ public final class BufferedDocument {
 
     /** Like {@link Document#applyAccepted}. */
     public void applyAccepted(Delta edit) {
-        if (!tryBufferEdit(edit)) {
+        if (!tryBufferEdit(edit) && !tryApplyBetweenRuns(edit)) {
+            flushRuns();
             document.applyAccepted(edit);
             refreshSize();
         }
@@ -66,112 +87,198 @@ public final class BufferedDocument {
     }
 
     public long estimateHeapBytes() {
-        return 2L * (length + MAX_RUN_COUNT * MAX_RUN_LENGTH) + formatBytes;
+        return 2L * (length + slotText.length) + formatBytes;
     }
 
-    /** Buffers {@code edit} and returns true, or else empties the buffers. */
     private boolean tryBufferEdit(Delta edit) {
         int componentCount = edit.getComponentCount();
-        if (componentCount == 1 || (componentCount == 2 && edit.getFormattedLength() == 0)) {
-            Component last = edit.getComponent(componentCount - 1);
-            int lengthChange = edit.getLengthChange();
-            if (last.isInsert() && lengthChange == last.length()) {
-                if (tryInsert(edit.getBaseLength(), last)) {
-                    return true;
-                }
-                flushRuns();
-                return tryInsert(edit.getBaseLength(), last);
-            }
-            if (last.isDelete()
-                    && lengthChange == -last.length()
-                    && tryDelete(edit.getBaseLength() + lengthChange, last.length())) {
-                return true;
-            }
+        if (componentCount != 1 && (componentCount != 2 || edit.getFormattedLength() > 0)) {
+            return false;
         }
-        flushRuns();
-        return false;
+        Component last = edit.getComponent(componentCount - 1);
+        int lengthChange = edit.getLengthChange();
+        if (last.isInsert() && lengthChange == last.length()) {
+            return lengthChange <= MAX_RUN_LENGTH && tryInsert(edit.getBaseLength(), last);
+        }
+        return last.isDelete()
+                && lengthChange == -last.length()
+                && tryDelete(edit.getBaseLength() + lengthChange, last.length());
     }
 
     private boolean tryInsert(int index, Component insert) {
         int documentIndex = index;
         int run = 0;
-        while (run < runCount && documentIndex > runIndexes[run] + runLengths[run]) {
-            documentIndex -= runLengths[run++];
+        while (run < runCount && documentIndex > getIndex(run) + getRunLength(run)) {
+            documentIndex -= getRunLength(run++);
         }
-        boolean isInRun = run < runCount && documentIndex >= runIndexes[run];
-        if (!isInRun && !tryOpenRun(run, documentIndex, insert.attributes())) {
-            return false;
+        if (run == runCount || documentIndex < getIndex(run)) {
+            if (runCount == slotAttributes.length && !tryAddSlots()) {
+                flushRuns();
+                return tryInsert(index, insert);
+            }
+            if (!tryOpenRun(run, documentIndex, insert.attributes())) {
+                return false;
+            }
+        } else if (getRunLength(run) + insert.length() > MAX_RUN_LENGTH
+                || !insert.attributes().equals(slotAttributes[getSlot(run)])) {
+            flushRun(run);
+            return tryInsert(index, insert);
         }
-        int offset = documentIndex - runIndexes[run];
-        if (runLengths[run] + insert.length() > MAX_RUN_LENGTH
-                || !insert.attributes().equals(runAttributes[run])
-                || splitsSurrogatePair(run, offset)) {
+        int offset = documentIndex - getIndex(run);
+        if (splitsSurrogatePair(run, offset)) {
             return false;
         }
         moveRunSuffix(run, offset, insert.length());
-        insert.text().getChars(0, insert.length(), runText, run * MAX_RUN_LENGTH + offset);
+        insert.text().getChars(0, insert.length(), slotText, getTextStart(run) + offset);
         return true;
     }
 
     private boolean tryDelete(int index, int deletedLength) {
         int documentIndex = index;
-        for (int run = 0; run < runCount && documentIndex >= runIndexes[run]; run++) {
-            int offset = documentIndex - runIndexes[run];
+        for (int run = 0; run < runCount && documentIndex >= getIndex(run); run++) {
+            int offset = documentIndex - getIndex(run);
             int endOffset = offset + deletedLength;
-            if (endOffset <= runLengths[run]) {
+            if (endOffset <= getRunLength(run)) {
                 if (splitsSurrogatePair(run, offset) || splitsSurrogatePair(run, endOffset)) {
                     return false;
                 }
                 moveRunSuffix(run, endOffset, -deletedLength);
                 return true;
             }
-            if (offset < runLengths[run]) {
+            if (offset < getRunLength(run)) {
                 return false;
             }
-            documentIndex -= runLengths[run];
+            documentIndex -= getRunLength(run);
         }
         return false;
     }
 
-    /** Opens an empty run where any text may be inserted without breaking a rule or a limit. */
-    private boolean tryOpenRun(int run, int documentIndex, Attributes attributes) {
-        if (runCount == MAX_RUN_COUNT
-                || documentIndex >= document.getLength()
-                || document.getLength() > Schema.MAX_DOCUMENT_LENGTH - runText.length
-                || formatBytes > Schema.MAX_FORMAT_BYTES / 2
-                || Character.isLowSurrogate(document.getCharAt(documentIndex))) {
+    /** Applies a small, valid edit far from every limit, and flushes only the runs that it touches. */
+    private boolean tryApplyBetweenRuns(Delta edit) {
+        int startIndex = edit.getStartIndex();
+        if (runCount == 0
+                || edit.getComponentCount() > MAX_LOCAL_COMPONENT_COUNT
+                || (long) edit.getBaseLength() - startIndex + edit.getInsertedLength() > MAX_LOCAL_LENGTH) {
             return false;
         }
-        int laterCount = runCount++ - run;
-        System.arraycopy(runIndexes, run, runIndexes, run + 1, laterCount);
-        System.arraycopy(runLengths, run, runLengths, run + 1, laterCount);
-        System.arraycopy(runAttributes, run, runAttributes, run + 1, laterCount);
-        System.arraycopy(
-                runText, run * MAX_RUN_LENGTH, runText, (run + 1) * MAX_RUN_LENGTH, laterCount * MAX_RUN_LENGTH);
-        runIndexes[run] = documentIndex;
-        runLengths[run] = 0;
-        runAttributes[run] = attributes;
+        int precedingLength = 0;
+        int run = 0;
+        while (run < runCount && precedingLength + getIndex(run) + getRunLength(run) < startIndex) {
+            precedingLength += getRunLength(run++);
+        }
+        while (run < runCount && precedingLength + getIndex(run) <= edit.getBaseLength()) {
+            flushRun(run);
+        }
+        // A preceding run ends before startIndex, so that stays positive.
+        Document result = document.createSnapshot();
+        try {
+            result.apply(precedingLength == 0 ? edit : edit.shiftBy(-precedingLength));
+        } catch (InvalidDeltaException exception) {
+            // The caller repeats it, so that the message has the edit's own indexes.
+            return false;
+        }
+        if (!isFarFromLimits(result, runFormatBytes)) {
+            return false;
+        }
+        document = result;
+        formatBytes = result.getFormatBytes();
+        length += edit.getLengthChange();
+        shiftRuns(run, edit.getLengthChange());
         return true;
     }
 
+    private boolean tryAddSlots() {
+        int capacity = slotAttributes.length;
+        int maxCapacity = Math.min(MAX_RUN_COUNT, length / DOCUMENT_LENGTH_PER_RUN);
+        int newCapacity = Math.max(MIN_RUN_CAPACITY, Math.min(2 * capacity, maxCapacity));
+        if (newCapacity <= capacity) {
+            return false;
+        }
+        runs = Arrays.copyOf(runs, newCapacity * STRIDE);
+        slotAttributes = Arrays.copyOf(slotAttributes, newCapacity);
+        slotText = Arrays.copyOf(slotText, newCapacity * MAX_RUN_LENGTH);
+        for (int slot = capacity; slot < newCapacity; slot++) {
+            runs[slot * STRIDE + SLOT] = slot;
+        }
+        return true;
+    }
+
+    /** Opens an empty run where any text may be inserted without breaking a rule or a limit. */
+    private boolean tryOpenRun(int run, int documentIndex, Attributes attributes) {
+        if (documentIndex >= document.getLength() || Character.isLowSurrogate(document.getCharAt(documentIndex))) {
+            return false;
+        }
+        // The run may split one of its leaf.
+        long newRunFormatBytes = runFormatBytes
+                + attributes.getFormatBytes()
+                + document.sumLeafFormatBytes(documentIndex, documentIndex + 1);
+        if (!isFarFromLimits(document, newRunFormatBytes)) {
+            return false;
+        }
+        runFormatBytes = newRunFormatBytes;
+        int slot = getSlot(runCount);
+        System.arraycopy(runs, run * STRIDE, runs, (run + 1) * STRIDE, (runCount++ - run) * STRIDE);
+        runs[run * STRIDE + INDEX] = documentIndex;
+        runs[run * STRIDE + LENGTH] = 0;
+        runs[run * STRIDE + SLOT] = slot;
+        slotAttributes[slot] = attributes;
+        return true;
+    }
+
+    private static boolean isFarFromLimits(Document content, long addedFormatBytes) {
+        return content.getLength() <= Schema.MAX_DOCUMENT_LENGTH - 2 * MAX_RUN_COUNT * MAX_RUN_LENGTH
+                && content.getFormatBytes() + addedFormatBytes <= Schema.MAX_FORMAT_BYTES / 2;
+    }
+
     private boolean splitsSurrogatePair(int run, int offset) {
-        return offset < runLengths[run] && Character.isLowSurrogate(runText[run * MAX_RUN_LENGTH + offset]);
+        return offset < getRunLength(run) && Character.isLowSurrogate(slotText[getTextStart(run) + offset]);
     }
 
     private void moveRunSuffix(int run, int offset, int distance) {
-        int start = run * MAX_RUN_LENGTH + offset;
-        System.arraycopy(runText, start, runText, start + distance, runLengths[run] - offset);
-        runLengths[run] += distance;
+        int start = getTextStart(run) + offset;
+        System.arraycopy(slotText, start, slotText, start + distance, getRunLength(run) - offset);
+        runs[run * STRIDE + LENGTH] += distance;
         length += distance;
     }
 
     private void flushRuns() {
         while (runCount > 0) {
-            int run = --runCount;
-            var text = new String(runText, run * MAX_RUN_LENGTH, runLengths[run]);
-            document.applyAccepted(Delta.insertAt(runIndexes[run], text, runAttributes[run]));
+            flushRun(runCount - 1);
         }
-        refreshSize();
+    }
+
+    private void flushRun(int run) {
+        int slot = getSlot(run);
+        int runLength = getRunLength(run);
+        var text = new String(slotText, getTextStart(run), runLength);
+        document.applyAccepted(Delta.insertAt(getIndex(run), text, slotAttributes[slot]));
+        formatBytes = document.getFormatBytes();
+        System.arraycopy(runs, (run + 1) * STRIDE, runs, run * STRIDE, (--runCount - run) * STRIDE);
+        runs[runCount * STRIDE + SLOT] = slot;
+        shiftRuns(run, runLength);
+        runFormatBytes = runCount == 0 ? 0 : runFormatBytes;
+    }
+
+    private void shiftRuns(int firstRun, int distance) {
+        for (int run = firstRun; run < runCount; run++) {
+            runs[run * STRIDE + INDEX] += distance;
+        }
+    }
+
+    private int getIndex(int run) {
+        return runs[run * STRIDE + INDEX];
+    }
+
+    private int getRunLength(int run) {
+        return runs[run * STRIDE + LENGTH];
+    }
+
+    private int getSlot(int run) {
+        return runs[run * STRIDE + SLOT];
+    }
+
+    private int getTextStart(int run) {
+        return getSlot(run) * MAX_RUN_LENGTH;
     }
 
     private void refreshSize() {

@@ -14,18 +14,22 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BufferedDocumentTest {
     private static final List<String> TEXTS = List.of("a", "b", "😀", "xy", "é".repeat(70));
 
-    @Test
-    void acceptsAndRejectsExactlyWhatDocumentDoes() {
+    @ParameterizedTest
+    @CsvSource({"1, 6", "300, 40"})
+    void acceptsAndRejectsExactlyWhatDocumentDoes(int lineCount, int maxTypistCount) {
         int rejectionCount = 0;
         for (int seed = 0; seed < 500; seed++) {
             var random = new SplittableRandom(seed);
-            Document expected = Document.fromText("one 😀 two 😀 three\n");
+            Document expected = Document.fromText("one 😀 two 😀 three\n".repeat(lineCount));
             var actual = new BufferedDocument(expected.createSnapshot());
-            int[] carets = random.ints(1 + seed % 6, 0, expected.getLength()).toArray();
+            int[] carets = random.ints(1 + seed % maxTypistCount, 0, expected.getLength())
+                    .toArray();
             for (int step = 0; step < 200; step++) {
                 int typist = random.nextInt(carets.length);
                 Delta edit = createEdit(random, carets[typist]);
@@ -60,6 +64,20 @@ class BufferedDocumentTest {
                 .hasMessageContaining("documentLength=16000001");
     }
 
+    @Test
+    void enforcesFormatLimitOnKeystrokesOfManyTypists() {
+        Document expected = Document.fromText("a".repeat(2_000_000) + "\n");
+        var actual = new BufferedDocument(expected.createSnapshot());
+        String violation = "";
+        for (int index = 0; violation.isEmpty(); index += 100) {
+            Delta edit = Delta.insertAt(index, "x", Attributes.of("link", "https://a.example/" + "a".repeat(2000)));
+            violation = findViolation(() -> expected.apply(edit));
+            assertThat(findViolation(() -> actual.apply(edit))).isEqualTo(violation);
+        }
+
+        assertThat(violation).contains("formatBytes");
+    }
+
     private static Delta createEdit(RandomGenerator random, int caret) {
         int index = random.nextInt(4) == 0 ? Math.max(0, caret + random.nextInt(-3, 3)) : caret;
         int length = random.nextInt(1, 4);
@@ -73,6 +91,11 @@ class BufferedDocumentTest {
                         .build();
             case 1 -> Delta.builder().retain(index).insert(text).delete(length).build();
             case 2 -> Delta.builder().insert("xy").delete(1).build();
+            case 9 ->
+                Delta.builder()
+                        .retain(index)
+                        .retain(length, Attributes.of("italic", true))
+                        .build();
             case 3, 4, 5, 6, 7, 8 -> Delta.deleteAt(Math.max(0, index - length), length);
             default -> Delta.insertAt(index, text, attributes);
         };
