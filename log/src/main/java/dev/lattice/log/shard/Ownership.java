@@ -39,6 +39,7 @@ final class Ownership {
     private final long startNanos;
     private final AppendRate appendRate;
     private long flushedIndex;
+    private @Nullable List<String> currentLearnerIds;
     private boolean serving;
     private boolean stopped;
 
@@ -113,6 +114,10 @@ final class Ownership {
 
     /** Replicates to the members and to {@code learnerIds}, which receive the log but are in no quorum. */
     void setLearners(List<String> learnerIds) {
+        if (learnerIds.equals(currentLearnerIds)) {
+            return;
+        }
+        currentLearnerIds = learnerIds;
         var nodeIds = new ArrayList<>(Quorum.listMembers(record));
         nodeIds.addAll(learnerIds);
         List<Peer> peers = services.listPeers(nodeIds);
