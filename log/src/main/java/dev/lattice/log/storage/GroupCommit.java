@@ -161,23 +161,12 @@ public final class GroupCommit {
         }
         long nowNanos = loop.getNanoTime();
         batchDelay.recordItems(appendCount, nowNanos);
-        long intervalNanos = Math.max(context.settings().flushIntervalNanos(), batchDelay.getNanos(nowNanos));
-        nextFlushNanos = nowNanos + (Boolean.getBoolean("align") ? alignInterval(intervalNanos) : intervalNanos);
+        nextFlushNanos = nowNanos + Math.max(context.settings().flushIntervalNanos(), batchDelay.getNanos(nowNanos));
         appendCount = 0;
         flushListener.run();
         flushRequested = false;
         syncRequested = true;
         writeOpenRecord();
-    }
-
-    /** Ends a long interval at a multiple of it on the wall clock, so that the entries of all busy owners share a sync. */
-    private long alignInterval(long intervalNanos) {
-        long intervalMillis = TimeUnit.NANOSECONDS.toMillis(intervalNanos) / 4 * 4;
-        if (intervalMillis == 0) {
-            return intervalNanos;
-        }
-        long phaseMillis = Math.floorMod(loop.getWallClockMillis() + intervalMillis / 2, intervalMillis);
-        return TimeUnit.MILLISECONDS.toNanos(intervalMillis + intervalMillis / 2 - phaseMillis);
     }
 
     private void writeOpenRecord() {
