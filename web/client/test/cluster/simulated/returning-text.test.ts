@@ -74,6 +74,11 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
     ["alice [|in]valid", "bob inval[|\n]id", "alice undo"],
     "val",
   ],
+  [
+    "an undo beside the last word of a line, which another user has moved",
+    ["alice [250|300]", "bob cut 300 [days.]", "bob paste []End", "alice undo"],
+    "250",
+  ],
   ["no undo before a line that another user has added", ["alice Terms[|!]", "bob ![|\nNew]", "alice undo"], null],
 ])("marks %s", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);

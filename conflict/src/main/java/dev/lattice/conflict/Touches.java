@@ -152,7 +152,19 @@ final class Touches {
                 && !rival.removed.isEmpty()
                 && !rival.getEdit().isTyping
                 && !isHiddenFrom(rival, action)
-                && !window.isPresent(rival.removed.getFirstId());
+                && !isReverted(rival);
+    }
+
+    /** Returns whether the text that {@code deletion} removed is back at its position, and has not merely moved. */
+    private boolean isReverted(Hunk deletion) {
+        long id = deletion.removed.getFirstId();
+        if (!window.isPresent(id)) {
+            return false;
+        }
+        Hunk insertion = window.findInsertion(id);
+        return insertion == null
+                || insertion.screenEnds.slice(0, 1).equals(deletion.screenEnds.slice(0, 1))
+                || insertion.screenEnds.slice(1, 2).equals(deletion.screenEnds.slice(1, 2));
     }
 
     /** Returns whether the neighbors of {@code rival} may depend on text that the author of {@code action} may not read. */

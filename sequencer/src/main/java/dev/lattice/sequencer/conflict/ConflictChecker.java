@@ -56,6 +56,7 @@ public final class ConflictChecker {
             List<LogRecord> records,
             ConflictDetector.@Nullable Repair repair,
             boolean hasStaleCopies,
+            boolean hasDisputes,
             boolean isStored,
             boolean hasUnstorableDisputes,
             long heapBytes) {
@@ -200,6 +201,7 @@ public final class ConflictChecker {
                 records,
                 repair,
                 detector.hasStaleCopies(),
+                detector.hasDisputes(),
                 isStored,
                 !storage.hasCheckpoint()
                         && detector.hasDisputes()

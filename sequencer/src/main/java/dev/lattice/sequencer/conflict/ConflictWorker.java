@@ -228,7 +228,9 @@ final class ConflictWorker implements DocumentLog.Listener {
                 && result.isStored()
                 && !result.needsEveryEntry()
                 && !result.hasUnstorableDisputes()
-                && seq - result.seq() > MAX_UNCHECKED_ENTRY_COUNT;
+                // A new detector may have to replay from the deletion of disputed text.
+                && seq - result.seq()
+                        > (result.hasDisputes() ? ConflictStorage.MAX_UNSTORED_ENTRY_COUNT : MAX_UNCHECKED_ENTRY_COUNT);
     }
 
     private void checkNextBatch(ConflictChecker loaded, Round round) {

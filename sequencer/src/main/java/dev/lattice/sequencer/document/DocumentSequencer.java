@@ -170,8 +170,9 @@ final class DocumentSequencer {
         if (!paused) {
             recentEntries.dropEntriesThrough(seq);
             clients.removeUnusedState(log, recentEntries, cutoffNanos);
-            // A version costs the copy of each edited leaf, which only a document with conflict checks repays.
-            if (log.getCommittedHead().conflicts().reportedSeq() > 0) {
+            // A version costs the copy of each edited leaf, which only a conflict check repays.
+            if (recorder.hasSeveralClients()
+                    || log.getCommittedHead().conflicts().reportedSeq() > 0) {
                 addRecentVersion(Objects.requireNonNull(content));
             } else {
                 recentVersions.clear();

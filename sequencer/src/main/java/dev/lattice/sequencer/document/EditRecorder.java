@@ -22,6 +22,8 @@ final class EditRecorder {
     /** No entry after this one is from another client than {@link #lastClient}. */
     private long otherClientSeq;
 
+    private boolean hasSeveralClients;
+
     /** An edit that has not seen this entry may touch characters which it has moved away. */
     private long lastMoveSeq;
 
@@ -29,6 +31,11 @@ final class EditRecorder {
         this.log = log;
         this.clusterLevel = clusterLevel;
         this.recentRanges = new RecentRanges<>(log.getAssignedSeq());
+    }
+
+    /** Returns whether two clients have edited the document since it was loaded, so that a conflict check may follow. */
+    boolean hasSeveralClients() {
+        return hasSeveralClients;
     }
 
     /** Returns the record of {@code accepted} as the next entry, which the caller must append. */
@@ -48,6 +55,7 @@ final class EditRecorder {
                 && (log.getCommittedHead().conflicts().hasHadConflicts() || log.hasPendingCheck());
         boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
         if (!submission.client().equals(lastClient)) {
+            hasSeveralClients |= lastClient != null;
             otherClientSeq = seq - 1;
             lastClient = submission.client();
         }
