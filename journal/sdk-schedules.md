@@ -94,3 +94,20 @@ The next 8,000 schedules through the SDK had three more:
 | A round trip of 1.4 s or more | Keys that had been logged 2 s earlier counted as missed while offline | They do not if the author's screen has earlier keys from that caret. A fault that only late keys cause ends with the next key |
 
 Failed: letting any three keys end the fault of a space. That also ended the mark of words that another user's Enter had moved to a new line.
+
+## Open
+
+16,000 new schedules ran in all, with 2,630 failovers, on builds between these fixes. Of 8,721 final conflicts, 23% covered no fault that the oracle knows. Fourteen schedules had a miss. Three are above, and two more are fixed:
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 500077 | A word that another user had cut counted as not deleted once it was pasted elsewhere | It does unless it is back at its position |
+| 507289 | The undo of an Enter counted as a key, which may meet an unseen newline | Only a key that inserts may |
+
+| Open seeds | Miss |
+|---|---|
+| 505589, 507773 | A deleted character returns. Cause not established |
+| 504673, 504812, 504821, 506320, 507192, 507672 | Three adjacent characters that nobody wrote. Causes not established |
+| 502360, and 30036729 of the Java search with failovers | The space between the words of two online typists, one of whom has redone or replaced its own keys. The oracles take those for no keys |
+
+At feature level 4, about 1 of 1,400 simulator schedules gives a new owner other conflicts than one detector of the whole log. See [the worker's entry](conflict-worker.md#open).

@@ -6,4 +6,6 @@
 
 **Fix.** An active document keeps four versions of its last 15 s, from which [the worker](../conflict-worker.md) starts.
 
+**Open.** [One or two reads](../distant-edits.md#measurements) remain in a run.
+
 **Test.** `ConflictTest.readsNoSnapshotForACheckInAnActiveDocument`. `ReconnectStormTest` counts the reads of two simulated storms of 1,000 clients, with one writer per document, and finds none.

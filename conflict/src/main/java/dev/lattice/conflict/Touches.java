@@ -1,6 +1,7 @@
 package dev.lattice.conflict;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -162,7 +163,9 @@ final class Touches {
             return false;
         }
         Hunk insertion = window.findInsertion(id);
+        // If its neighbors were deleted too, it returns beside others.
         return insertion == null
+                || Arrays.stream(deletion.screenEnds.toArray()).anyMatch(endId -> window.removals.get(endId) != null)
                 || insertion.screenEnds.slice(0, 1).equals(deletion.screenEnds.slice(0, 1))
                 || insertion.screenEnds.slice(1, 2).equals(deletion.screenEnds.slice(1, 2));
     }
