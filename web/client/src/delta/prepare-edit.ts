@@ -40,6 +40,18 @@ export function prepareEdit(delta: DeltaLike, length: number, readBase: RangeRea
   return edit;
 }
 
+/** For a cluster whose feature level allows no later schema version. The server would reject all pending edits with this one. */
+export function requireInitialSchema(edit: Edit): void {
+  for (const key of edit.ops.flatMap(({ attributes }) => Object.keys(attributes ?? {}))) {
+    if (schema.getAttributeVersion(key) > schema.INITIAL_SCHEMA_VERSION) {
+      throw new LatticeError(
+        "schema_violation",
+        `The attribute ${key} needs a higher feature level than the cluster has`,
+      );
+    }
+  }
+}
+
 function validateComponents(edit: Edit, length: number, readBase: RangeReader): void {
   let position = 0;
   for (const op of edit.toOps()) {

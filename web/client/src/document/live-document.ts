@@ -2,9 +2,10 @@ import { ConflictList } from "../conflicts/conflict-list.js";
 import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
-import { prepareEdit } from "../delta/prepare-edit.js";
+import { prepareEdit, requireInitialSchema } from "../delta/prepare-edit.js";
 import { getRunText } from "../delta/runs.js";
 import { LatticeError } from "../errors.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import type { ServerMessage } from "../protocol/server-messages.js";
@@ -265,7 +266,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
     if (this.frozenSeq !== null) throw new LatticeError("document_frozen", `${this.id} is frozen for signing`);
     this.#state.requireCapacity();
-    return prepareEdit(delta, this.getLength(), this.#copy.readRange);
+    const edit = prepareEdit(delta, this.getLength(), this.#copy.readRange);
+    if (this.#state.featureLevel < FEATURE_LEVELS.schema2) requireInitialSchema(edit);
+    return edit;
   }
 
   handleLocalEdit(edit: Edit): void {

@@ -4,4 +4,4 @@ export const LOWEST_FEATURE_LEVEL = 4;
 export const HIGHEST_FEATURE_LEVEL = 5;
 
 /** The messages and fields that older gateways would misread, with the level in OPENED that enables each. */
-export const FEATURE_LEVELS = { declarations: 5 } as const;
+export const FEATURE_LEVELS = { declarations: 5, schema2: 5 } as const;

@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
@@ -100,6 +101,7 @@ public final class DocumentClient {
             throw new IllegalStateException(
                     "Cannot submit an edit: status=%s, role=%s, seq=%d".formatted(status, role, getSeq()));
         }
+        Schema.validateVersion(edit.getSchemaVersion(), Feature.getMaxSchemaVersion(featureLevel));
         pendingEdits.requireCapacity(edit);
         copy.applyLocalEdit(edit);
         long seenSeq = seenVersions.recordEdit(

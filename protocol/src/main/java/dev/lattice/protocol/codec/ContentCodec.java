@@ -6,7 +6,6 @@ import dev.lattice.ot.Document;
 import dev.lattice.ot.DocumentBuilder;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Utf8RunVisitor;
-import java.util.Arrays;
 
 /**
  * Converts between a whole {@link Document} and the bytes that {@link DeltaCodec} gives its delta, without building
@@ -44,12 +43,11 @@ public final class ContentCodec {
     }
 
     private static void readRuns(ChunkWindow window, Utf8RunVisitor visitor) {
-        var attributeReader = new AttributeReader();
         try {
             int runCount = DeltaCodec.readComponentCount(window.getReader());
             Attributes previousAttributes = null;
             for (int run = 0; run < runCount; run++) {
-                Attributes attributes = readRun(window, run, attributeReader, visitor);
+                Attributes attributes = readRun(window, run, visitor);
                 if (attributes.equals(previousAttributes)) {
                     throw InvalidDeltaException.createInvalidDelta(
                             "Content must be in canonical form, but is not at componentIndex=" + run);
@@ -63,8 +61,7 @@ public final class ContentCodec {
     }
 
     /** Returns the attributes of the run. */
-    private static Attributes readRun(
-            ChunkWindow window, int run, AttributeReader attributeReader, Utf8RunVisitor visitor) {
+    private static Attributes readRun(ChunkWindow window, int run, Utf8RunVisitor visitor) {
         ByteReader reader = window.getReader();
         long header = reader.readVarint();
         int byteCount = DeltaCodec.getTextBytes(header);
@@ -85,36 +82,8 @@ public final class ContentCodec {
             return insert.attributes;
         }
         int start = reader.skipBytes(byteCount);
-        Attributes attributes = DeltaCodec.hasAttributes(header)
-                ? attributeReader.readAttributes(window.openAttributes(header), header)
-                : Attributes.NONE;
+        Attributes attributes = DeltaCodec.readAttributes(window.openAttributes(header), header);
         visitor.visitRun(reader.getBuffer(), start, start + byteCount, attributes);
         return attributes;
-    }
-
-    /** Recognizes recent attribute lists by their bytes. A list is self-delimiting, so an equal prefix is an equal list. */
-    private static final class AttributeReader {
-        private static final int CAPACITY = 8;
-
-        private final byte[][] encodings = new byte[CAPACITY][];
-        private final Attributes[] values = new Attributes[CAPACITY];
-        private int missCount;
-
-        Attributes readAttributes(ByteReader reader, long header) {
-            byte[] buffer = reader.getBuffer();
-            int start = reader.getPosition();
-            for (int slot = Math.min(missCount, CAPACITY) - 1; slot >= 0; slot--) {
-                int length = encodings[slot].length;
-                if (length <= reader.getRemainingBytes()
-                        && Arrays.equals(buffer, start, start + length, encodings[slot], 0, length)) {
-                    reader.skipBytes(length);
-                    return values[slot];
-                }
-            }
-            int slot = missCount++ % CAPACITY;
-            values[slot] = DeltaCodec.readAttributes(reader, header);
-            encodings[slot] = Arrays.copyOfRange(buffer, start, reader.getPosition());
-            return values[slot];
-        }
     }
 }

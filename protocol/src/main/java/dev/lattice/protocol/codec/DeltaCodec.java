@@ -212,9 +212,10 @@ public final class DeltaCodec {
     }
 
     static Attributes readAttributes(ByteReader reader, long header) {
-        if (!hasAttributes(header)) {
-            return Attributes.NONE;
-        }
+        return hasAttributes(header) ? AttributeCache.readAttributes(reader) : Attributes.NONE;
+    }
+
+    static Attributes parseAttributes(ByteReader reader) {
         int count = reader.readVarint32();
         if (count == 0) {
             throw new MalformedDataException("An attribute list must not be empty");
