@@ -2,7 +2,7 @@ package dev.lattice.simulation.check;
 
 /**
  * What an author meant by one edit, in characters instead of indexes. Every character from {@link #FIRST_UNIQUE_CODE_POINT}
- * on is inserted only once into a document.
+ * on, other than U+FFFC, is inserted only once into a document.
  *
  * @param insertedText the text that the edit inserts
  * @param deletedText the text that it deletes

@@ -1,5 +1,6 @@
 package dev.lattice.simulation.check;
 
+import dev.lattice.ot.Schema;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +44,9 @@ final class IntentCheck {
     }
 
     private static IntStream streamUniqueCodePoints(String text) {
-        return text.codePoints().filter(codePoint -> codePoint >= EditIntent.FIRST_UNIQUE_CODE_POINT);
+        return text.codePoints()
+                .filter(codePoint ->
+                        codePoint >= EditIntent.FIRST_UNIQUE_CODE_POINT && codePoint != Schema.OBJECT_CHARACTER);
     }
 
     private static AssertionError createViolation(String documentId, int codePoint, String problem) {

@@ -2,6 +2,7 @@ package dev.lattice.simulation.workload;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -33,12 +34,15 @@ final class EditGenerator {
 
     private final ScheduleContext context;
     private final RandomGenerator random;
+    private final boolean usesStructure;
     private final ContiguityCheck contiguityCheck = new ContiguityCheck();
     private final List<DocumentHistory> samePositionHistories = new ArrayList<>();
     private int nextBasicCodePoint = EditIntent.FIRST_UNIQUE_CODE_POINT;
     private int nextSupplementaryCodePoint = FIRST_SUPPLEMENTARY_CODE_POINT;
 
-    EditGenerator(ScheduleContext context) {
+    /** @param usesStructure whether pastes have the tables, lists and objects of schema version 2 */
+    EditGenerator(ScheduleContext context, boolean usesStructure) {
+        this.usesStructure = usesStructure;
         this.context = context;
         this.random = context.getRandom();
     }
@@ -93,7 +97,17 @@ final class EditGenerator {
         if (choice < 58) {
             String paste =
                     createUniqueText(1) + "x".repeat(random.nextInt(MAX_PASTE_LENGTH)) + "\n" + createUniqueText(1);
-            return createReplacement(content, startIndex, startIndex, paste);
+            if (!usesStructure) {
+                return createReplacement(content, startIndex, startIndex, paste);
+            }
+            context.countPath("client.edit.structure");
+            Delta structured = StructuredText.addStructure(paste);
+            DeltaBuilder edit = Delta.builder().retain(startIndex);
+            structured.getComponents().forEach(run -> edit.insert(run.text(), run.attributes()));
+            return new GeneratedEdit(
+                    edit.build(),
+                    createReplacement(content, startIndex, startIndex, structured.getInsertedText())
+                            .intent());
         }
         int maxLength = choice < 62 ? 2 * MAX_PASTE_LENGTH : 4;
         int endIndex = alignIndex(content, startIndex + random.nextInt(1, maxLength));

@@ -24,7 +24,9 @@ public final class Workload {
 
     public Workload(SimulatedCluster cluster) {
         this.cluster = cluster;
-        generator = new EditGenerator(cluster.getContext());
+        generator = new EditGenerator(
+                cluster.getContext(),
+                Feature.SCHEMA_2.isEnabledAt(cluster.getSettings().deployment().featureLevel()));
         requestSender = new RequestSender(cluster);
     }
 
@@ -103,6 +105,13 @@ public final class Workload {
     public void checkConvergence() {
         editors.forEach(Editor::checkConvergence);
         generator.checkContiguity();
+        editors.stream()
+                .map(Editor::getDocumentId)
+                .distinct()
+                .map(cluster.getCommitCheck()::getHistory)
+                .filter(history -> history.getCommittedSeq() > 0)
+                .forEach(history -> StructuredText.checkLayout(
+                        history.getDocumentId(), history.getContent(history.getCommittedSeq())));
     }
 
     public String describeState() {
