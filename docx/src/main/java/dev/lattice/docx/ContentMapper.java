@@ -32,7 +32,7 @@ final class ContentMapper {
         var notes = new NoteMapper(document);
         List<DraftLine> lines = LineFlattener.flattenDocument(document, notes, template, meter, omissions);
         ListMapper.mapLines(lines);
-        var references = new ReferenceMapper(omissions);
+        var references = new ReferenceMapper(template, omissions);
         lines.forEach(new RunMapper(template, notes, references, omissions)::mapLine);
         notes.trimBodies(lines);
         references.resolveReferences(lines, document.templateParts());

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceMapper {
     private static final Set<String> STATIC_REFERENCES =
             Set.of("REF", "PAGEREF", "NOTEREF", "STYLEREF", "TOC", "TOA", "INDEX");
+    private static final Set<String> NUMBER_FORMS = Set.of("", "label", "relative");
     private static final Pattern VALID_ID = Pattern.compile("\\w{1,32}");
     private static final Pattern HEADER_REFERENCE = Pattern.compile("REF +(\\w{1,32})\\b");
     /** Word puts directional marks around a number. */
@@ -73,19 +75,31 @@ final class ReferenceMapper {
      */
     private record Candidate(Range result, List<Attributes> forms, boolean isPrefix) {}
 
+    /**
+     * Text that an export makes a field or an internal link again.
+     *
+     * @param target the name of its bookmark, or empty
+     * @param instruction of a field that has no bookmark, or its type, or empty for a link
+     */
+    private record KeptText(Piece piece, Element properties, String target, String instruction) {}
+
+    private final Template.Builder template;
     private final Omissions omissions;
     private final Deque<OpenField> openFields = new ArrayDeque<>();
     private final Map<String, Range> openBookmarks = new HashMap<>();
     private final Map<String, Range> bookmarks = new HashMap<>();
     private final Set<String> usedNames = new HashSet<>();
+    private final List<KeptText> keptTexts = new ArrayList<>();
     private final List<Candidate> candidates = new ArrayList<>();
     private final IdentityHashMap<DraftLine, String> lineBookmarkIds = new IdentityHashMap<>();
     private @Nullable DraftLine line;
     private @Nullable Field contentsField;
     private @Nullable Field lineContentsField;
     private String entryTarget = "";
+    private Element lastRunProperties = Element.ABSENT;
 
-    ReferenceMapper(Omissions omissions) {
+    ReferenceMapper(Template.Builder template, Omissions omissions) {
+        this.template = template;
         this.omissions = omissions;
     }
 
@@ -119,11 +133,18 @@ final class ReferenceMapper {
             entryTarget = field.type().equals("PAGEREF") ? operand : entryTarget;
         } else if (inline instanceof Inline.FieldEnd && !openFields.isEmpty()) {
             finishField(openFields.pop(), current);
-        } else if (inline instanceof Inline.Run run && isInContents()) {
-            lineContentsField = contentsField;
-            entryTarget = run.link() != null && run.link().startsWith("#")
+        } else if (inline instanceof Inline.Run run) {
+            lastRunProperties = run.format().properties();
+            String anchor = run.link() != null && run.link().startsWith("#")
                     ? run.link().substring(1)
-                    : entryTarget;
+                    : "";
+            if (isInContents()) {
+                lineContentsField = contentsField;
+                entryTarget = anchor.isEmpty() ? entryTarget : anchor;
+            } else if (!anchor.isEmpty()) {
+                keptTexts.add(
+                        new KeptText(current.pieces.get(current.pieces.size() - 1), lastRunProperties, anchor, ""));
+            }
         }
     }
 
@@ -134,9 +155,7 @@ final class ReferenceMapper {
         }
         candidates.add(
                 new Candidate(new Range(entryTarget, line, 0), List.of(Attributes.of("refForm", "label")), true));
-        return lineContentsField.arguments().stream()
-                .map(argument -> argument.matches("\\\\.") ? " " + argument : " \"" + argument + "\"")
-                .collect(Collectors.joining("", "TOC", ""));
+        return lineContentsField.formatInstruction();
     }
 
     private void finishField(OpenField open, DraftLine current) {
@@ -148,6 +167,34 @@ final class ReferenceMapper {
         } else if (field == contentsField || !isInContents()) {
             contentsField = null;
             reportField(field.type());
+            if (isInOneLine && Field.PAGE_AND_SEQUENCE_TYPES.contains(field.type())) {
+                keepField(field, open.result);
+            }
+        }
+    }
+
+    private void keepField(Field field, Range result) {
+        List<Piece> pieces = result.getPieces();
+        if (pieces.stream().allMatch(piece -> ObjectKind.fromAttributes(piece.attributes) == ObjectKind.TEXT)) {
+            String text = result.getText();
+            pieces.forEach(piece -> piece.text = "");
+            pieces.get(0).text = text;
+            keptTexts.add(
+                    field.type().equals("PAGEREF")
+                            ? new KeptText(pieces.get(0), lastRunProperties, result.name, field.type())
+                            : new KeptText(pieces.get(0), lastRunProperties, "", field.formatInstruction()));
+        }
+    }
+
+    private void addEntry(KeptText kept) {
+        String name = kept.target.toLowerCase(Locale.ROOT);
+        Range range = bookmarks.get(name);
+        String id = range == null ? "" : addLineBookmark(name, range);
+        if (!id.isEmpty() || kept.target.isEmpty()) {
+            Map<String, String> state = kept.instruction.isEmpty()
+                    ? Map.of("target", id)
+                    : Map.of("target", id, "field", kept.instruction, "result", kept.piece.text);
+            kept.piece.attributes = kept.piece.attributes.with("runStyle", template.addEntry(state, kept.properties));
         }
     }
 
@@ -185,6 +232,7 @@ final class ReferenceMapper {
     /** Adds the bookmarks, and replaces the results for which the layout has a text. */
     void resolveReferences(List<DraftLine> lines, List<Element> templateParts) {
         templateParts.stream().filter(part -> part.name().equals("part")).forEach(this::keepHeaderBookmarks);
+        keptTexts.forEach(this::addEntry);
         openFields.forEach(open -> reportField(open.field.type()));
         Set<Piece> resultPieces = new HashSet<>();
         candidates.forEach(
@@ -231,10 +279,7 @@ final class ReferenceMapper {
         });
     }
 
-    /**
-     * Returns the ID of the candidate's bookmark, or the empty string. All references to a line's number share one bookmark on its
-     * whole text, which lasts while any of that does.
-     */
+    /** Returns the ID of the candidate's bookmark, or the empty string. */
     private String addBookmark(Candidate candidate, Set<Piece> resultPieces) {
         String name = candidate.result.name.toLowerCase(Locale.ROOT);
         Range range = bookmarks.get(name);
@@ -253,6 +298,11 @@ final class ReferenceMapper {
             usedNames.add(name);
             return markPieces(range.getPieces(), id);
         }
+        return addLineBookmark(name, range);
+    }
+
+    /** All references to a line share one bookmark on its whole text, which lasts while any of that does. */
+    private String addLineBookmark(String name, Range range) {
         usedNames.add(name);
         return lineBookmarkIds.computeIfAbsent(range.line, target -> {
             String lineId = "_" + ElementWriter.computeId(Element.createProperty("line", range.name));
@@ -293,15 +343,39 @@ final class ReferenceMapper {
         }
         String stored = DIRECTIONAL_MARKS.matcher(candidate.result.getText()).replaceAll("");
         if (!normalizeSpaces(stored).equals(normalizeSpaces(computed))) {
-            // Word shows the new number after its next update, and other programs at once. A text or a case was chosen.
-            if (objects.get(0).getString("refForm").equals("text") || stored.equalsIgnoreCase(computed)) {
+            Optional<Attributes> otherForm = findMatchingForm(objects, stored, layout, displayed);
+            if (otherForm.isPresent()) {
+                objects = List.of(otherForm.get());
+            } else if (!isOutdated(objects, stored, computed)) {
                 return false;
+            } else {
+                omissions.addOmission(Omission.OUTDATED_REFERENCES);
             }
-            omissions.addOmission(Omission.OUTDATED_REFERENCES);
         }
         pieces.forEach(piece -> piece.text = "");
         pieces.get(0).references = objects;
         return true;
+    }
+
+    /** A relative number was computed where its field stood at the last update, and may be another form of the right number. */
+    private static Optional<Attributes> findMatchingForm(
+            List<Attributes> objects, String stored, Layout layout, Line displayed) {
+        Attributes full = objects.get(0).without("refForm");
+        boolean isNumber =
+                objects.size() == 1 && NUMBER_FORMS.contains(objects.get(0).getString("refForm"));
+        return Stream.of(full, full.with("refForm", "label"))
+                .filter(object -> isNumber)
+                .filter(object ->
+                        normalizeSpaces(layout.getObjectText(object, displayed)).equals(normalizeSpaces(stored)))
+                .findFirst();
+    }
+
+    /** Word shows the new number after its next update, and other programs at once. Another text, case or language was chosen. */
+    private static boolean isOutdated(List<Attributes> objects, String stored, String computed) {
+        String lastForm = objects.get(objects.size() - 1).getString("refForm");
+        return !lastForm.equals("text")
+                && !stored.equalsIgnoreCase(computed)
+                && (!lastForm.equals("position") || stored.endsWith("above") || stored.endsWith("below"));
     }
 
     private static boolean tryReplacePrefix(Piece piece, String label, Attributes object) {

@@ -47,14 +47,23 @@ public final class Template {
         root.getChildren("entry").forEach(entry -> entries.put(entry.getAttribute("id"), entry));
     }
 
-    /** Returns an empty template for a value that is empty, malformed or too large, so that every document can be exported. */
-    public static Template parseValue(String value) {
+    /**
+     * Returns an empty template for a value that is empty, malformed or too large, so that every document can be exported.
+     *
+     * @param callerMeter what it throws is passed on, because a busy node must not export other bytes
+     */
+    public static Template parseValue(String value, MemoryMeter callerMeter) {
         if (value.isEmpty()) {
             return EMPTY;
         }
         long[] usedBytes = {0};
-        MemoryMeter meter =
-                byteCount -> DocxException.requireAtMost("templateBytes", usedBytes[0] += byteCount, MAX_MEMORY_BYTES);
+        MemoryMeter meter = byteCount -> {
+            usedBytes[0] += byteCount;
+            if (usedBytes[0] > MAX_MEMORY_BYTES) {
+                throw new IllegalArgumentException("templateBytes=" + usedBytes[0] + " exceeds the limit");
+            }
+            callerMeter.addBytes(byteCount);
+        };
         try (InputStream input = BoundedInputStream.builder()
                 .setInputStream(new InflaterInputStream(
                         new ByteArrayInputStream(Base64.getDecoder().decode(value))))
@@ -121,9 +130,10 @@ public final class Template {
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }
-            meter.addBytes(root.estimateBytes());
             String value = Base64.getEncoder().encodeToString(bytes.toByteArray());
-            return Optional.of(value).filter(candidate -> !parseValue(candidate).isEmpty());
+            meter.addBytes(root.estimateBytes());
+            return Optional.of(value)
+                    .filter(candidate -> !parseValue(candidate, byteCount -> {}).isEmpty());
         }
     }
 }

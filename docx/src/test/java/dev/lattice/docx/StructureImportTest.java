@@ -30,8 +30,13 @@ class StructureImportTest {
 
     @ParameterizedTest
     @CsvSource({
-        "REF fees \\w \\h, 1.1(a), {1.1(a)}", "REF fees \\r, (a), {(a)}", "REF FEES \\n, \u200E(a), {(a)}",
-        "REF top \\r \\* MERGEFORMAT, Article I, {Article I}", "REF top \\n \\t, I, {I}", "REF fees \\h, Fees, {Fees}",
+        "REF fees \\w \\h, 1.1(a), {1.1(a)}",
+        "REF fees \\r, (a), {(a)}",
+        "REF fees \\r, 1.1(a), {1.1(a)}",
+        "REF FEES \\n, \u200E(a), {(a)}",
+        "REF top \\r \\* MERGEFORMAT, Article I, {Article I}",
+        "REF top \\n \\t, I, {I}",
+        "REF fees \\h, Fees, {Fees}",
         "REF fees \\w \\p, 1.1(a) above, {1.1(a)} {above}"
     })
     void keepsAReferenceAutomatic(String instruction, String result, String expectedText) {
@@ -46,7 +51,7 @@ class StructureImportTest {
     @CsvSource({
         "REF fees \\w, 3.4(c), {1.1(a)}, OUTDATED_REFERENCES", "REF gone \\w, 3.4, 3.4, REFERENCES",
         "REF fees, Charges, Charges, REFERENCES", "REF top \\w \\* Upper, ARTICLE I, ARTICLE I, REFERENCES",
-        "PAGEREF fees, 7, 7, REFERENCES"
+        "REF fees \\p, oben, oben, REFERENCES", "PAGEREF fees, 7, 7, REFERENCES"
     })
     void reportsAReferenceThatDiffersFromItsTarget(
             String instruction, String result, String expectedText, Omission expectedOmission) {
@@ -85,6 +90,26 @@ class StructureImportTest {
         assertThat(imported.omissions()).isEqualTo(Map.of(Omission.REFERENCES, 1, Omission.BOOKMARKS, 1));
         assertThat(exportEntries(decodeContent(imported)).get("word/document.xml"))
                 .contains("TOC \\o &quot;1-2&quot;");
+    }
+
+    @Test
+    void writesPageFieldsAndInternalLinksBackUnlessTheyWereEdited() {
+        Document document =
+                Document.fromContent(decodeContent(createContract(createField("PAGEREF fees \\h", createRun("7"))
+                                + createRun(" of ") + createField("NUMPAGES", createRun("1") + createRun("2"))
+                                + createField("DATE", createRun("May")) + "<hyperlink @anchor='top'>" + createRun("Top")
+                                + "</hyperlink>")
+                        .importFile()));
+
+        assertThat(exportEntries(document.toDelta()).get("word/document.xml"))
+                .containsPattern(
+                        "w:name=\"(_\\w+)\".*w:name=\"(_\\w+)\".*PAGEREF \\2 .*NUMPAGES.*>12<.*w:anchor=\"\\1\"")
+                .doesNotContain("DATE");
+
+        document.apply(Delta.deleteAt(document.getText().indexOf("12"), 1));
+        document.apply(Delta.deleteAt(0, document.getText().indexOf("See")));
+
+        assertThat(exportEntries(document.toDelta()).get("word/document.xml")).doesNotContain("fldChar", "w:anchor");
     }
 
     @Test

@@ -142,7 +142,7 @@ final class TestFile {
 
     static byte[] exportContent(Delta content) {
         var output = new ByteArrayOutputStream();
-        DocxExport.writeFile(content.getComponents(), output);
+        DocxExport.writeFile(content.getComponents(), output, byteCount -> {});
         return output.toByteArray();
     }
 

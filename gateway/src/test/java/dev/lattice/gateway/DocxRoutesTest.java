@@ -72,7 +72,8 @@ class DocxRoutesTest {
 
     private static byte[] createFile(String text) {
         var output = new ByteArrayOutputStream();
-        DocxExport.writeFile(new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(Delta.insertAt(0, text)))), output);
+        DocxExport.writeFile(
+                new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(Delta.insertAt(0, text)))), output, byteCount -> {});
         return output.toByteArray();
     }
 

@@ -2,6 +2,8 @@ package dev.lattice.docx.model;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The instruction of a field, such as {@code REF _Ref1 \r}.
@@ -10,6 +12,16 @@ import java.util.Optional;
  * @param arguments with the switches, and without quotation marks
  */
 public record Field(String type, List<String> arguments) {
+    /** The fields that an export writes again if their result is unchanged. They read nothing outside the document, nor the clock. */
+    public static final Set<String> PAGE_AND_SEQUENCE_TYPES =
+            Set.of("PAGE", "PAGEREF", "NUMPAGES", "SECTIONPAGES", "SEQ");
+
+    public String formatInstruction() {
+        return arguments.stream()
+                .map(argument -> argument.matches("\\\\.|\\w+") ? " " + argument : " \"" + argument + "\"")
+                .collect(Collectors.joining("", type, ""));
+    }
+
     /** Returns the argument that follows {@code switchName}. */
     public Optional<String> findSwitchValue(String switchName) {
         int index = arguments.indexOf(switchName);

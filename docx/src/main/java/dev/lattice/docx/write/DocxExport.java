@@ -2,6 +2,7 @@ package dev.lattice.docx.write;
 
 import dev.lattice.docx.DocxException;
 import dev.lattice.docx.DocxFormat;
+import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Template;
 import dev.lattice.docx.model.ImageType;
 import dev.lattice.docx.xml.Element;
@@ -56,8 +57,8 @@ public final class DocxExport {
     }
 
     /** @throws DocxException if the parts exceed {@link DocxFormat#MAX_XML_BYTES} */
-    public static void writeFile(Iterable<Component> content, OutputStream output) {
-        var context = new ExportContext(content);
+    public static void writeFile(Iterable<Component> content, OutputStream output, MemoryMeter meter) {
+        var context = new ExportContext(content, meter);
         try (var archive = new ZipOutputStream(output)) {
             var export = new DocxExport(context, archive);
             export.addContentParts();

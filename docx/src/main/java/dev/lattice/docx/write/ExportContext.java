@@ -1,5 +1,6 @@
 package dev.lattice.docx.write;
 
+import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Template;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.ot.Component;
@@ -23,13 +24,13 @@ final class ExportContext {
     private final Map<String, Integer> sectionEndLines = new HashMap<>();
     private final Map<String, Integer> bookmarkNumbers = new HashMap<>();
 
-    ExportContext(Iterable<Component> content) {
+    ExportContext(Iterable<Component> content, MemoryMeter meter) {
         String templateValue = "";
         for (Component component : content) {
             templateValue = component.attributes().getString("template");
         }
-        layout = new Layout(content);
-        template = Template.parseValue(templateValue);
+        layout = new Layout(content, meter::addBytes);
+        template = Template.parseValue(templateValue, meter);
         styles = new StyleSheet(template);
         lists = new NumberingWriter(template.getPart("numbering"), styles.getStyles());
         layout.visitBlocks(block -> {

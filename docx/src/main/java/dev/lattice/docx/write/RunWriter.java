@@ -1,5 +1,6 @@
 package dev.lattice.docx.write;
 
+import dev.lattice.docx.model.Field;
 import dev.lattice.docx.write.ParagraphStyles.ParagraphStyle;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.XmlWriter;
@@ -97,6 +98,13 @@ final class RunWriter {
     }
 
     private void writeLinkedRun(Line line, ParagraphStyle style, Component run) {
+        Element entry = context.template.getEntry(run.attributes().getString("runStyle"));
+        String target = entry.getAttribute("target");
+        String targetName =
+                !target.isEmpty() && context.layout.findBookmark(target).isPresent()
+                        ? ExportContext.getBookmarkName(target)
+                        : "";
+        String instruction = entry.getAttribute("field");
         String endTag = "";
         if (run.attributes().getValue("link") instanceof String link) {
             Optional<String> id = relationships.addLink(link);
@@ -109,6 +117,18 @@ final class RunWriter {
                         .appendMarkup("\">");
                 endTag = "</w:fldSimple>";
             }
+        } else if (!targetName.isEmpty() && instruction.isEmpty()) {
+            xml.appendMarkup("<w:hyperlink w:anchor=\"" + targetName + "\">");
+            endTag = "</w:hyperlink>";
+        }
+        // An update of the field would discard what a user has typed into its result.
+        boolean isField = run.text().equals(entry.getAttribute("result"))
+                && Field.PAGE_AND_SEQUENCE_TYPES.contains(instruction.split(" ", 2)[0])
+                && target.isEmpty() == targetName.isEmpty();
+        if (isField) {
+            startField(
+                    targetName.isEmpty() ? instruction : instruction + " " + targetName + " \\h",
+                    formatProperties(line, style, run.attributes(), false));
         }
         ObjectKind kind = ObjectKind.fromAttributes(run.attributes());
         Element symbol =
@@ -123,6 +143,9 @@ final class RunWriter {
             for (int count = run.length(); count > 0; count--) {
                 writeObject(line, style, run.attributes(), kind);
             }
+        }
+        if (isField) {
+            writeFieldCharacter("end", "");
         }
         xml.appendMarkup(endTag);
     }

@@ -1,8 +1,10 @@
 package dev.lattice.gateway.export;
 
 import dev.lattice.docx.DocxFormat;
+import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.write.DocxExport;
 import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.content.Layout;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Locale;
@@ -38,11 +40,12 @@ public enum ExportFormat {
         return extension;
     }
 
-    public void writeFile(String title, ChunkedDelta content, OutputStream output) {
+    /** @param meter gets the memory that the export holds beyond its input and its output */
+    public void writeFile(String title, ChunkedDelta content, OutputStream output, MemoryMeter meter) {
         switch (this) {
-            case TEXT -> TextExport.writeText(content, output);
-            case HTML -> HtmlExport.writeHtml(title, content, output);
-            case DOCX -> DocxExport.writeFile(content, output);
+            case TEXT -> TextExport.writeText(new Layout(content, meter::addBytes), output);
+            case HTML -> HtmlExport.writeHtml(title, new Layout(content, meter::addBytes), output);
+            case DOCX -> DocxExport.writeFile(content, output, meter);
             case JSON -> ContentDigest.writeCanonicalForm(content, output);
         }
     }

@@ -45,11 +45,10 @@ final class HtmlExport {
         this.html = html;
     }
 
-    static void writeHtml(String title, ChunkedDelta content, OutputStream output) {
+    static void writeHtml(String title, Layout layout, OutputStream output) {
         ExportWriter html =
                 new ExportWriter(output, ExportWriter.MAX_EXPORT_LENGTH).append(PAGE_HEAD.formatted(escapeHtml(title)));
         html.setSoftBreak("<br data-soft-break>");
-        var layout = new Layout(content);
         var export = new HtmlExport(layout, html);
         layout.visitBody(export::appendBlock);
         layout.collectNoteBodies().forEach((note, blocks) -> {

@@ -2,7 +2,6 @@ package dev.lattice.gateway.export;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
-import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.content.Block;
 import dev.lattice.protocol.content.Layout;
 import dev.lattice.protocol.content.Line;
@@ -25,8 +24,7 @@ final class TextExport {
         this.text = text;
     }
 
-    static void writeText(ChunkedDelta content, OutputStream output) {
-        var layout = new Layout(content);
+    static void writeText(Layout layout, OutputStream output) {
         var text = new ExportWriter(output, ExportWriter.MAX_EXPORT_LENGTH);
         var export = new TextExport(layout, text);
         layout.visitBody(export::appendBlock);

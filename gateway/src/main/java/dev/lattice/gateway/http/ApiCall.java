@@ -16,7 +16,6 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
-import java.io.OutputStream;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
@@ -207,7 +206,7 @@ public final class ApiCall {
     }
 
     /** Renders a response within a conversion of {@code inputBytes}. It reserves what it writes, and stops if the client leaves. */
-    ApiResponse renderResponse(long inputBytes, String contentType, Consumer<OutputStream> writeBody) {
+    ApiResponse renderResponse(long inputBytes, String contentType, Consumer<ResponseBuffer> writeBody) {
         var buffer = new ResponseBuffer(job, inputBytes);
         writeBody.accept(buffer);
         return new ApiResponse(200, contentType, buffer.buildBody(), Map.of());

@@ -60,7 +60,8 @@ final class LifecycleRoutes {
         return call.renderResponse(
                         version.chunks().size(),
                         format.getContentType(),
-                        output -> format.writeFile(documentId, new ChunkedDelta(version.chunks()), output))
+                        output -> format.writeFile(
+                                documentId, new ChunkedDelta(version.chunks()), output, output::reserveBytes))
                 .withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
                 .withHeader(
                         "Content-Disposition",

@@ -11,12 +11,14 @@ import java.io.OutputStream;
  */
 final class ResponseBuffer extends OutputStream {
     private final Job job;
-    private final long inputBytes;
+    /** Of the input, and of what the conversion has reserved. */
+    private long heldBytes;
+
     private final ByteChunks.Builder body = new ByteChunks.Builder();
 
     ResponseBuffer(Job job, long inputBytes) {
         this.job = job;
-        this.inputBytes = inputBytes;
+        this.heldBytes = inputBytes;
     }
 
     @Override
@@ -27,8 +29,15 @@ final class ResponseBuffer extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) {
         job.requireActive();
-        job.growTo(inputBytes + body.size() + length);
+        job.growTo(heldBytes + body.size() + length);
         body.appendBytes(bytes, offset, length);
+    }
+
+    /** Reserves memory that the conversion holds until its end. */
+    void reserveBytes(long byteCount) {
+        job.requireActive();
+        heldBytes += byteCount;
+        job.growTo(heldBytes + body.size());
     }
 
     ByteChunks buildBody() {

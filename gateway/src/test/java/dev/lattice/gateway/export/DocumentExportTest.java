@@ -16,6 +16,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DocumentExportTest {
     private static final Attributes CLAUSE = Attributes.of("block", "ordered");
@@ -129,6 +131,28 @@ class DocumentExportTest {
                 .doesNotContain("<Article>", "\uFFFC", "template");
     }
 
+    @ParameterizedTest
+    @EnumSource(
+            value = ExportFormat.class,
+            names = {"TEXT", "HTML", "DOCX"})
+    void reservesTheMemoryOfALargeTable(ExportFormat format) {
+        Delta content = Delta.insertAt(0, "\n".repeat(100_000), Attributes.of("cell", "t/0/0"));
+        var refusal = new IllegalStateException();
+        long[] reservedBytes = {0};
+
+        assertThatThrownBy(() -> format.writeFile(
+                        "deal",
+                        new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))),
+                        OutputStream.nullOutputStream(),
+                        byteCount -> {
+                            reservedBytes[0] += byteCount;
+                            if (reservedBytes[0] > 5_000_000) {
+                                throw refusal;
+                            }
+                        }))
+                .isSameAs(refusal);
+    }
+
     @Test
     void softBreakStaysWithinItsClause() {
         Delta content = Delta.builder()
@@ -201,7 +225,8 @@ class DocumentExportTest {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThatThrownBy(() -> ExportFormat.HTML.writeFile("deal", encoded, OutputStream.nullOutputStream()))
+        assertThatThrownBy(() ->
+                        ExportFormat.HTML.writeFile("deal", encoded, OutputStream.nullOutputStream(), byteCount -> {}))
                 .hasMessageContaining("exceeds");
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(400_000_000);
@@ -223,7 +248,8 @@ class DocumentExportTest {
 
     static String renderFile(ExportFormat format, Delta content) {
         var output = new ByteArrayOutputStream();
-        format.writeFile("deal", new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))), output);
+        format.writeFile(
+                "deal", new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))), output, byteCount -> {});
         return output.toString(StandardCharsets.UTF_8);
     }
 }

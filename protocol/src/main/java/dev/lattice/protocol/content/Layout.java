@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class Layout {
     /** Of the lines, and of the cells, of one table or of all notes. */
     private static final int MAX_BUFFERED_COUNT = 200_000;
 
+    /** Of a line, a run, a cell, a bookmark or a note, with what refers to it. */
+    private static final int OBJECT_BYTES = 120;
+
     /** @param mark the attributes of its first mark */
     public record Note(String id, ObjectKind kind, String label, Attributes mark) {}
 
@@ -41,12 +45,22 @@ public final class Layout {
     public record Bookmark(Line line, int firstRun, int endRun, boolean isOnText) {}
 
     private final Iterable<Component> content;
+    private final LongConsumer reserveBytes;
+    /** Every pass holds the same tables, one at a time, so only the largest counts. */
+    private long maxTableBytes;
+
     private @Nullable Map<String, Note> notes;
     private @Nullable Map<String, Bookmark> bookmarks;
 
     /** @param content the inserts of a valid document, such as a {@code ChunkedDelta} or the components of a delta */
     public Layout(Iterable<Component> content) {
+        this(content, byteCount -> {});
+    }
+
+    /** @param reserveBytes gets each increase of the memory that the layout holds, and may throw */
+    public Layout(Iterable<Component> content, LongConsumer reserveBytes) {
         this.content = content;
+        this.reserveBytes = reserveBytes;
     }
 
     /**
@@ -59,9 +73,20 @@ public final class Layout {
         UnaryOperator<Line> addLabel =
                 line -> new Line(line.index(), line.runs(), line.attributes(), counter.countLine(line.attributes()));
         List<Line> tableLines = new ArrayList<>();
+        long[] tableBytes = {0};
+        LongConsumer addTableBytes = byteCount -> {
+            tableBytes[0] += byteCount;
+            if (tableBytes[0] > maxTableBytes) {
+                reserveBytes.accept(tableBytes[0] - maxTableBytes);
+                maxTableBytes = tableBytes[0];
+            }
+        };
         Runnable finishTable = () -> {
-            new TableBuilder(addLabel).buildBlocks(tableLines, 0).forEach(visitor);
+            new TableBuilder(addLabel, cellCount -> addTableBytes.accept((long) OBJECT_BYTES * cellCount))
+                    .buildBlocks(tableLines, 0)
+                    .forEach(visitor);
             tableLines.clear();
+            tableBytes[0] = 0;
         };
         Line.splitLines(content, line -> {
             if (!tableLines.isEmpty() && !isInSameTable(tableLines.get(0), line)) {
@@ -69,6 +94,7 @@ public final class Layout {
             }
             if (line.attributes().hasValue("cell")) {
                 requireBufferedCount("tableLineCount", tableLines.size() + 1);
+                addTableBytes.accept(2 * estimateBytes(line));
                 tableLines.add(line);
             } else if (!line.runs().isEmpty() || line.getNoteId().isEmpty() || isInNote(line)) {
                 visitor.accept(addLabel.apply(line));
@@ -93,11 +119,16 @@ public final class Layout {
         if (!bodies.isEmpty()) {
             int[] count = {0};
             visitBlocks(block -> findNote(block.getNoteId()).ifPresent(note -> {
-                block.visitLines(line -> count[0]++);
+                int previousCount = count[0];
+                block.visitLines(line -> {
+                    count[0]++;
+                    reserveBytes.accept(estimateBytes(line));
+                });
                 if (block instanceof Table table) {
                     count[0] += table.rows().size() * table.columnWidths().size();
                 }
                 requireBufferedCount("noteLineCount", count[0]);
+                reserveBytes.accept((long) OBJECT_BYTES * (count[0] - previousCount));
                 bodies.computeIfAbsent(note, key -> new ArrayList<>()).add(block);
             }));
         }
@@ -192,6 +223,13 @@ public final class Layout {
         return text.substring(0, text.length() - (endsInPair ? 1 : 0));
     }
 
+    private static long estimateBytes(Line line) {
+        return line.runs().stream()
+                        .mapToLong(run -> OBJECT_BYTES + 2L * run.length())
+                        .sum()
+                + OBJECT_BYTES;
+    }
+
     private boolean isInNote(Block block) {
         return findNote(block.getNoteId()).isPresent();
     }
@@ -212,9 +250,14 @@ public final class Layout {
     private Map<String, Bookmark> loadBookmarks() {
         if (bookmarks == null) {
             Map<String, Bookmark> all = new HashMap<>();
-            visitBlocks(block -> block.visitLines(line -> listBookmarks(line)
-                    .forEach((id, bookmark) -> all.merge(
-                            id, bookmark, (first, later) -> later.isOnText && !first.isOnText ? later : first))));
+            visitBlocks(block -> block.visitLines(line -> {
+                Map<String, Bookmark> found = listBookmarks(line);
+                if (!found.isEmpty()) {
+                    reserveBytes.accept(estimateBytes(line) + (long) OBJECT_BYTES * found.size());
+                }
+                found.forEach((id, bookmark) ->
+                        all.merge(id, bookmark, (first, later) -> later.isOnText && !first.isOnText ? later : first));
+            }));
             bookmarks = all;
         }
         return bookmarks;
@@ -228,6 +271,7 @@ public final class Layout {
                 for (Component run : line.getNoteId().isEmpty() ? line.runs() : List.<Component>of()) {
                     ObjectKind kind = ObjectKind.fromAttributes(run.attributes());
                     if (kind.isNote()) {
+                        reserveBytes.accept(2 * OBJECT_BYTES);
                         all.computeIfAbsent(
                                 run.attributes().getString(kind.getKey()),
                                 id -> new Note(id, kind, countNote(kind, run.attributes(), counts), run.attributes()));

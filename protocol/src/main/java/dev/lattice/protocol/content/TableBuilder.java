@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,15 @@ final class TableBuilder {
     private record Column(String id, Map<Integer, Cell> cellsByRow) {}
 
     private final UnaryOperator<Line> addLabel;
+    private final IntConsumer reserveCells;
     private int cellCount;
 
-    /** @param addLabel gets each displayed line, in order */
-    TableBuilder(UnaryOperator<Line> addLabel) {
+    /**
+     * @param addLabel gets each displayed line, in order
+     * @param reserveCells gets the number of cells in each row before it is built
+     */
+    TableBuilder(UnaryOperator<Line> addLabel, IntConsumer reserveCells) {
+        this.reserveCells = reserveCells;
         this.addLabel = addLabel;
     }
 
@@ -86,6 +92,7 @@ final class TableBuilder {
                     storedRows.get(rowIndex).stream().map(StoredCell::cell).toList(), "row")) {
                 cellCount += columns.size();
                 Layout.requireBufferedCount("tableCellCount", cellCount);
+                reserveCells.accept(columns.size());
                 List<Cell> row = new ArrayList<>();
                 for (Column column : columns) {
                     row.add(column.cellsByRow.computeIfAbsent(rowIndex, key -> new Cell(List.of(), Attributes.NONE)));
