@@ -6,6 +6,7 @@ import static dev.lattice.conflict.Dispute.NO_FAULT;
 import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.ot.WordBoundaries;
+import dev.lattice.protocol.content.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -180,14 +181,18 @@ final class CollisionRules {
         if (mayBeMove(other) && other.inserted.isEmpty()) {
             disputeSuccessors(removed, parties);
         }
-        if (other.inserted.isEmpty() || other.hasFormat(format.format)) {
+        // A bookmark names its line, whichever of the line's text has it.
+        boolean isBookmark =
+                format.format.toMap().keySet().stream().allMatch(key -> key.startsWith(Layout.BOOKMARK_PREFIX));
+        if (other.inserted.isEmpty() || other.hasFormat(format.format) || (isBookmark && removed.isEmpty())) {
             return;
         }
         boolean isInside =
                 other.screenEnds.getLength() == 2 && format.action.formatted().containsAll(other.screenEnds);
         boolean extendsWord = other.wordParts.overlaps(shared);
         boolean splitsLine = marksLines && shared.overlaps(other.lineEnd);
-        boolean lacksFormat = isInside || extendsWord || splitsLine || !removed.isEmpty();
+        boolean revivesCell = format.hidesCell() && shared.overlaps(other.followingNewline);
+        boolean lacksFormat = isInside || extendsWord || splitsLine || revivesCell || !removed.isEmpty();
         disputes.addDispute(
                 lacksFormat ? other.inserted : shared.intersect(other.inserted), LOST_CHANGE, false, parties);
     }

@@ -39,6 +39,9 @@ final class Hunk {
     /** The newline of the line that it splits, which has the format of that line. */
     IdList lineEnd = IdList.EMPTY;
 
+    /** The newline directly after its inserted text on its screen, unless that text ends in one. */
+    IdList followingNewline = IdList.EMPTY;
+
     /** The {@link #neighbors} in the words that it changes. */
     IdList wordParts = IdList.EMPTY;
 
@@ -89,6 +92,11 @@ final class Hunk {
         return !change.isEmpty();
     }
 
+    /** Returns whether it removes or covers a table cell, which stays displayed if someone has typed into it. */
+    boolean hidesCell() {
+        return format.hasValue("removed") || format.hasValue("merged");
+    }
+
     /** Returns whether its text starts with a character that has returned. */
     boolean hasReturned() {
         return !inserted.isEmpty() && Window.getOriginSeq(inserted.getFirstId()) < getEdit().seq;
@@ -112,6 +120,7 @@ final class Hunk {
         redacted.format = format;
         redacted.ends = ends;
         redacted.screenEnds = screenEnds;
+        redacted.followingNewline = followingNewline;
         redacted.screenChange = screenChange;
         return redacted;
     }

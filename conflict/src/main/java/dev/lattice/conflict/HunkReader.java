@@ -85,6 +85,9 @@ final class HunkReader {
         if (!ends.skipsRight && hasNewline(change)) {
             hunk.lineEnd = findLineEnd(after, end);
         }
+        if (ends.endsLine && !isNewline(sliceLast(hunk.inserted))) {
+            hunk.followingNewline = ends.right;
+        }
         if (ends.touchesLeft()) {
             boolean changesWord =
                     lostNeighbor == null && (!isBoundary(after, start) || !isBoundary(before, change.index()));

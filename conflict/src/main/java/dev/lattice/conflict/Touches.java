@@ -122,6 +122,7 @@ final class Touches {
                 touch = touch.older;
             }
         });
+        addCellCollisions(hunk, seenSeq, sharedByRival);
         sharedByRival.keySet().removeIf(rival -> isOwnCut(rival, hunk));
         unseenDeletions.removeIf(rival -> isOwnCut(rival, hunk));
         List<Collision> collisions = new ArrayList<>(sharedByRival.size());
@@ -129,6 +130,30 @@ final class Touches {
                 new Collision(isHiddenFrom(rival, action) ? redactRival(rival, action) : rival, shared.build())));
         collisions.sort(Comparator.comparingLong(collision -> collision.rival.getEdit().seq));
         return new Collisions(collisions, List.copyOf(unseenDeletions), isComplete[0]);
+    }
+
+    /** Text does not touch the newline after it, unless a concurrent hunk hides the cell that this newline ends. */
+    private void addCellCollisions(Hunk hunk, long seenSeq, Map<Hunk, IdList.Builder> sharedByRival) {
+        boolean hidesCell = hunk.hidesCell();
+        newestTouches.visitRuns(hidesCell ? hunk.formatted : hunk.followingNewline, (startId, endId, newest) -> {
+            Touch touch = newest;
+            for (int count = 0; touch != null && touch.seq > seenSeq && count < MAX_RIVAL_COUNT; count++) {
+                Hunk rival = touch.hunk;
+                boolean isOwn = rival.getEdit().client == hunk.getEdit().client;
+                Hunk format = hidesCell ? hunk : rival;
+                IdList newline = (hidesCell ? rival : hunk).followingNewline;
+                if (!isOwn
+                        && format.hidesCell()
+                        && format.formatted.overlaps(newline)
+                        && rival.getEdit().seq > seenSeq
+                        && hunk.getEdit().seq > rival.action.seenSeq()) {
+                    sharedByRival
+                            .computeIfAbsent(rival, key -> new IdList.Builder())
+                            .addAll(newline);
+                }
+                touch = isOwn ? touch.foreign : touch.older;
+            }
+        });
     }
 
     /** A user who cuts in one tab and pastes in another needs no time to see the cut. */
