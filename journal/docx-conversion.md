@@ -8,7 +8,7 @@ or references, so an import must lose things, and must not change the meaning wh
 ## Design
 
 `docx.read` builds a model of what Word shows (`docx.model`), and knows nothing of the schema. `LineFlattener`, `ListMapper` and `ContentMapper` map the model to content. Each side reports what it
-drops, so a later schema changes the mapping and removes omissions.
+drops, so a later schema changes the mapping and removes omissions. [Schema version 2](contract-structure.md) has done that, and replaces the decisions on lists and capitals below.
 
 | Decision | Rejected | Why |
 |---|---|---|
