@@ -66,7 +66,7 @@ class FanOutTest {
         for (int seq = 2; seq < 100; seq++) {
             fixture.first.commitInsert(DOCUMENT, "x");
             fixture.runMillis(5);
-            long expectedSeq = seq - 70 / 5;
+            long expectedSeq = seq - 70L / 5;
             assertThat(readers).allMatch(reader -> reader.received.getSeq() >= expectedSeq);
         }
 

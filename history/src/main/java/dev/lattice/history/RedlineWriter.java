@@ -6,6 +6,7 @@ import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ContentEncoder;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.runtime.budget.CostMeter;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,25 +90,17 @@ public final class RedlineWriter {
         while (index < laterEnd) {
             int length = Math.min(laterEnd - index, Math.min(earlierCursor.getRunLength(), laterCursor.getRunLength()));
             Attributes change = RestoringEdit.computeChange(earlierCursor.getAttributes(), laterCursor.getAttributes());
-            boolean replacesObject = !change.isEmpty() && OBJECT_KEYS.stream().anyMatch(change.toMap()::containsKey);
+            Set<String> changedKeys = change.toMap().keySet();
+            boolean replacesObject = !Collections.disjoint(changedKeys, OBJECT_KEYS);
             earlierCursor.skipText(replacesObject ? 0 : length);
             for (Span span : laterSpans.readSpans(length)) {
                 List<Span> alignedSpans = earlierSpans.readSpans(span.length());
                 if (change.isEmpty()) {
                     writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, Map.of(), laterCursor, span.length());
                 } else if (replacesObject) {
-                    writeReplacedObjects(
-                            span,
-                            earlierStart + index - laterStart,
-                            index,
-                            change.toMap().keySet());
+                    writeReplacedObjects(span, earlierStart + index - laterStart, index, changedKeys);
                 } else {
-                    writeFormattedText(
-                            span,
-                            alignedSpans,
-                            earlierStart + index - laterStart,
-                            index,
-                            change.toMap().keySet());
+                    writeFormattedText(span, alignedSpans, earlierStart + index - laterStart, index, changedKeys);
                 }
                 index += span.length();
             }

@@ -186,12 +186,21 @@ final class WordPackage {
                 imageBytes += entry.getSize();
                 meter.addBytes(IMAGE_COPY_COUNT * entry.getSize());
                 byte[] bytes = input.readAllBytes();
-                return ImageType.detectType(bytes)
+                return detectImageType(bytes)
                         .map(type -> type.getUrlPrefix() + Base64.getEncoder().encodeToString(bytes));
             } catch (IOException exception) {
                 throw DocxException.createDamaged("an image is not readable");
             }
         });
+    }
+
+    private static Optional<ImageType> detectImageType(byte[] image) {
+        // POI knows only some of the markers that can follow the start of a JPEG file.
+        boolean isJpeg = image.length > 1 && image[0] == (byte) 0xFF && image[1] == (byte) 0xD8;
+        FileMagic magic = isJpeg ? FileMagic.JPEG : FileMagic.valueOf(Arrays.copyOf(image, MAGIC_BYTES));
+        return Arrays.stream(ImageType.values())
+                .filter(type -> type.name().equals(magic.name()))
+                .findFirst();
     }
 
     Element readPartOfType(String type) {

@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.apache.commons.io.input.ProxyInputStream;
-import org.apache.poi.util.XMLHelper;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one part into {@link Element}s, in metered memory. Strict and transitional namespaces give the same names. */
@@ -42,8 +42,11 @@ public final class XmlReader {
     }
 
     public Element readRoot(InputStream input) throws XMLStreamException {
+        XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         // The parser buffers a whole tag, comment or CDATA section before it reports it.
-        XMLStreamReader parser = XMLHelper.newXMLInputFactory().createXMLStreamReader(new ProxyInputStream(input) {
+        XMLStreamReader parser = factory.createXMLStreamReader(new ProxyInputStream(input) {
             @Override
             protected void afterRead(int byteCount) {
                 tokenBytes += Math.max(byteCount, 0);
