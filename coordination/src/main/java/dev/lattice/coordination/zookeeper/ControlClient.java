@@ -81,11 +81,22 @@ final class ControlClient implements AutoCloseable {
 
     private Optional<MemberReport> fetchReport(MemberAddress member) {
         try {
-            byte[] body = readResponse(openConnection(member, ControlServer.REPORT_PATH, REPORT_TIMEOUT_MILLIS));
+            byte[] body = readReport(member);
             return Optional.of(Json.decodeValue(body, MemberReport.class));
         } catch (IOException | UncheckedIOException exception) {
             LOGGER.debug("No report from coordinator={}: {}", member, exception.toString());
             return Optional.empty();
+        }
+    }
+
+    private byte[] readReport(MemberAddress member) throws IOException {
+        HttpURLConnection connection = openConnection(member, ControlServer.REPORT_PATH, REPORT_TIMEOUT_MILLIS);
+        try {
+            return readResponse(connection);
+        } catch (IOException exception) {
+            // A TLS handshake that has timed out would keep its socket open.
+            connection.disconnect();
+            throw exception;
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.lattice.coordination.zookeeper;
 
+import java.net.Socket;
+import java.net.ServerSocket;
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +74,21 @@ class CoordinatorTlsTest {
             assertThat(completesHandshake(context, member)).isTrue();
             ensemble.stopMembers(1, 2);
             TestEnsemble.waitUntil(() -> !completesHandshake(context, member), "the member refuses handshakes");
+        }
+    }
+
+    @Test
+    void closesConnectionToMemberThatNeverAnswersHandshake() throws Exception {
+        try (var silentMember = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Ensemble ensemble = Ensemble.parse("127.0.0.1:" + (silentMember.getLocalPort() - 3), generateCredentials("cluster"));
+            try (var client = new ControlClient(ensemble)) {
+                assertThat(client.fetchReports(ensemble.members())).isEmpty();
+            }
+
+            try (Socket socket = silentMember.accept()) {
+                socket.setSoTimeout(10_000);
+                assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+            }
         }
     }
 
