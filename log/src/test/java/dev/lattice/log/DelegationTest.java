@@ -55,6 +55,30 @@ class DelegationTest {
     }
 
     @Test
+    void commitDoesNotWaitForDegradedReplica() {
+        owner.getLog().setDegradedNodes(List.of(absent.getNodeId()));
+        absent.getProcess().pause();
+
+        assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(1);
+    }
+
+    @Test
+    void distantReplicaThatIsLateByOneRoundTripNeedsNoWitness() {
+        cluster.getNetwork().impairHost(absent.getNodeId(), Duration.ofMillis(20), 0);
+        cluster.getNetwork().resetConnections(absent.getNodeId(), 1);
+        cluster.runFor(Duration.ofSeconds(10));
+        long publicationCount = countPublications();
+
+        cluster.getNetwork().impairHost(absent.getNodeId(), Duration.ofMillis(40), 0);
+        cluster.commitEntries(0, 20);
+
+        assertThat(countPublications()).isEqualTo(publicationCount);
+    }
+
+    @Test
     void idleShardCommitsAndReadsWithoutCoordinators() {
         removeReplica();
         cluster.getCoordinator().setAvailable(false);

@@ -67,7 +67,9 @@ final class NodeTracker {
      * @param contactStartNanos since when the coordinators have been reachable; earlier silence may be theirs
      */
     List<NodeView> getViews(long contactStartNanos) {
-        updateAbsentZones();
+        if (loop.getNanoTime() - contactStartNanos >= SILENCE_TIMEOUT_NANOS) {
+            updateAbsentZones();
+        }
         var views = new ArrayList<NodeView>();
         for (Node node : nodes.values()) {
             if (node.record != null) {

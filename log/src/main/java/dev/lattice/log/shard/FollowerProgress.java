@@ -75,6 +75,11 @@ final class FollowerProgress extends Voter {
     }
 
     @Override
+    long getTimeliness() {
+        return peer.isDegraded() ? 0 : getAvailability();
+    }
+
+    @Override
     long getMinRoundTripNanos() {
         return peer.getMinRoundTripNanos();
     }

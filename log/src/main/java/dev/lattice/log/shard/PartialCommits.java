@@ -90,7 +90,7 @@ final class PartialCommits {
         admittedIndex = index;
         waiting = index < quorumIndex;
         if (waiting) {
-            if (heldIndex < overdueIndex || Quorum.getLowestValue(members, Voter::getAvailability) == 0) {
+            if (heldIndex < overdueIndex || Quorum.getLowestValue(members, Voter::getTimeliness) == 0) {
                 witnessEntries(Math.max(firstIndex, index + 1), quorumIndex);
             }
             if (overdueIndex < quorumIndex || delegator.isOpen()) {

@@ -12,6 +12,11 @@ abstract class Voter {
     /** Returns the last confirmation round that the replica has answered. */
     abstract long getConfirmedRound();
 
+    /** Returns 1 if a commit should wait a moment for the replica before it asks a witness, otherwise 0. */
+    long getTimeliness() {
+        return getAvailability();
+    }
+
     long getMinRoundTripNanos() {
         return 0;
     }
