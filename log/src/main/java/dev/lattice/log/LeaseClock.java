@@ -12,7 +12,7 @@ public final class LeaseClock {
     private long lastTickLoopNanos;
     private long lastTickNanos;
 
-    LeaseClock(EventLoop loop, LogSettings settings) {
+    public LeaseClock(EventLoop loop, LogSettings settings) {
         this.loop = loop;
         this.maxStepNanos = 2 * settings.tickIntervalNanos();
         this.lastTickLoopNanos = loop.getNanoTime();

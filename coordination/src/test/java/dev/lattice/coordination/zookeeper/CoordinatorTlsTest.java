@@ -1,8 +1,5 @@
 package dev.lattice.coordination.zookeeper;
 
-import java.net.Socket;
-import java.net.ServerSocket;
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +12,9 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +80,8 @@ class CoordinatorTlsTest {
     @Test
     void closesConnectionToMemberThatNeverAnswersHandshake() throws Exception {
         try (var silentMember = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Ensemble ensemble = Ensemble.parse("127.0.0.1:" + (silentMember.getLocalPort() - 3), generateCredentials("cluster"));
+            Ensemble ensemble =
+                    Ensemble.parse("127.0.0.1:" + (silentMember.getLocalPort() - 3), generateCredentials("cluster"));
             try (var client = new ControlClient(ensemble)) {
                 assertThat(client.fetchReports(ensemble.members())).isEmpty();
             }

@@ -8,6 +8,7 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
+import dev.lattice.runtime.health.Medians;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,11 @@ public final class Transfers {
         this.context = context;
         this.storage = storage;
         this.client = new TransferClient(context, network);
-        this.throttle = new CopyThrottle(context);
+        this.throttle = new CopyThrottle(
+                context,
+                () -> Medians.findLowerMedian(network.listPeers().stream()
+                        .filter(peer -> peer.isReachable() && peer.isNeighbor())
+                        .mapToLong(Peer::getQueueingNanos)));
         this.transfers = new Transfer[storage.getReplicas().size()];
     }
 

@@ -77,6 +77,10 @@ public final class TestNode {
         return Objects.requireNonNull(running).process();
     }
 
+    public LogEnvironment getEnvironment() {
+        return Objects.requireNonNull(running).environment();
+    }
+
     public ReplicatedLog getLog() {
         return Objects.requireNonNull(running).log();
     }
