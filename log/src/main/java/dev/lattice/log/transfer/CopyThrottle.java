@@ -6,14 +6,8 @@ import dev.lattice.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/**
- * Limits the rate of all shard copies that a node receives, and lets edits go first. Copies begin when a node or a site
- * has just returned, so the rate starts low. It also falls while heartbeats queue. See journal/shard-copies.md.
- */
+/** Limits the rate of all shard copies that a node receives. It falls while heartbeats queue, because edits then do too. */
 final class CopyThrottle {
-    private static final long RAMP_NANOS = TimeUnit.SECONDS.toNanos(8);
-    private static final double INITIAL_SHARE = 1.0 / 16;
-
     /** This queueing delay halves the rate. */
     private static final long HALVING_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -21,26 +15,19 @@ final class CopyThrottle {
 
     private final NodeContext context;
     private final LongSupplier getQueueingNanos;
-    private long rampStartNanos;
     private long nextRequestNanos;
 
     CopyThrottle(NodeContext context, LongSupplier getQueueingNanos) {
         this.context = context;
         this.getQueueingNanos = getQueueingNanos;
-        this.nextRequestNanos = context.getLoop().getNanoTime() - RAMP_NANOS;
     }
 
     void recordBytes(long byteCount) {
         context.incrementCounter(LogCounter.COPY_BYTES, (double) byteCount);
         long nowNanos = context.getLoop().getNanoTime();
-        if (nowNanos - nextRequestNanos >= RAMP_NANOS) {
-            rampStartNanos = nowNanos;
-        }
-        double rampShare = Math.min(1, Math.max(INITIAL_SHARE, (double) (nowNanos - rampStartNanos) / RAMP_NANOS));
         double slowdown =
                 Math.min(MAX_QUEUEING_SLOWDOWN, 1 + (double) getQueueingNanos.getAsLong() / HALVING_QUEUEING_NANOS);
-        nextRequestNanos =
-                Math.max(nextRequestNanos, nowNanos) + (long) (computeDurationNanos(byteCount) * slowdown / rampShare);
+        nextRequestNanos = Math.max(nextRequestNanos, nowNanos) + (long) (computeDurationNanos(byteCount) * slowdown);
     }
 
     /** Returns the duration at the full rate. */

@@ -22,11 +22,9 @@ class CopyThrottleTest {
     private int chunkCount;
 
     @Test
-    void startsSlowlyAndYieldsWhileHeartbeatsQueue() {
+    void yieldsWhileHeartbeatsQueue() {
         receiveChunks();
 
-        assertThat(countChunksInSecond()).isBetween(4, 6);
-        cluster.runFor(Duration.ofSeconds(8));
         assertThat(countChunksInSecond()).isBetween(63, 65);
         queueingDelay = Duration.ofMillis(10);
         assertThat(countChunksInSecond()).isBetween(31, 33);
