@@ -84,7 +84,7 @@ final class Delegator {
 
     /** Returns the value that every delegate has witnessed. */
     long getWitnessedValue(ToLongFunction<Voter> getValue) {
-        return isOpen() ? getInSyncValue(getValue) : 0;
+        return isOpen() ? Quorum.getLowestValue(delegates, getValue) : 0;
     }
 
     /** Returns whether no delegate answers the fence. Only a takeover by the in-sync set can then end the delegation. */
@@ -196,7 +196,10 @@ final class Delegator {
         List<String> inSyncIds = inSync.stream()
                 .map(member -> record.replicas().get(members.indexOf(member)))
                 .toList();
-        openDelegation(inSync, inSyncIds, List.of());
+        List<Peer> peers = DelegateSelector.selectDelegates(services, inSyncIds, excludedIds);
+        if (!peers.isEmpty()) {
+            openDelegation(inSync, inSyncIds, peers);
+        }
         return isOpening();
     }
 
