@@ -44,7 +44,12 @@ final class RecentEntries {
 
     /** See {@link TransformBuffer#transformEdits}. */
     List<PendingEdit> transformEdits(List<PendingEdit> edits, long baseSeq, long lastSeq) {
-        return baseSeq == lastSeq ? edits : entries.transformEdits(edits, baseSeq, lastSeq);
+        // The edits ascend from baseSeq, so if this one has lastSeq, no other client has an entry in between.
+        int entryCount = Math.toIntExact(lastSeq - baseSeq);
+        if (entryCount == 0 || (entryCount <= edits.size() && edits.get(entryCount - 1).seq() == lastSeq)) {
+            return edits.subList(entryCount, edits.size());
+        }
+        return entries.transformEdits(edits, baseSeq, lastSeq);
     }
 
     /** Returns the work of transforming one edit of {@code componentCount} components from {@code seq} to the head. */
