@@ -276,6 +276,9 @@ final class ActionReader {
     /** {@code ends} are the characters beside the action if it is one replacement by new text, and otherwise empty. */
     private void recordTyping(Action action, IdList ends) {
         Edit edit = action.edit();
+        if (edit.seq < window.getHeadSeq()) {
+            window.fragmentCache.clear();
+        }
         edit.keyEnds = ends;
         edit.isTyping = !ends.isEmpty() && isTyping(action);
         edit.firstKeySeq = edit.seq;

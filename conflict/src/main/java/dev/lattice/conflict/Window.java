@@ -32,6 +32,7 @@ final class Window {
     final Document content;
     final IdMap<Removal> removals;
     final WorkCounter work;
+    final FragmentCache fragmentCache = new FragmentCache();
     private final Document baseContent;
 
     /** The parts of {@link #baseContent} that were read, by their index. Each read of a document decodes a leaf. */

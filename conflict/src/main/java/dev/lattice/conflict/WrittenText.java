@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ final class WrittenText {
         Edit edit = hunk.getEdit();
         List<Fragment> created = listCreatedInLog(null);
         if (!edit.isRepair() && !hunk.hasLostNeighbor) {
-            addWritten(hunk, isLoggedAsOnScreen() ? created : listCreatedOnScreen(hunk, null));
+            addWritten(hunk, isLoggedAsOnScreen() ? created : listCreatedOnScreen(hunk, false));
         }
         IdList misread = listMisread();
         boolean hasFault = false;
@@ -156,7 +157,7 @@ final class WrittenText {
                     && !rival.hasLostNeighbor
                     && rival.action.seenSeq() >= window.baseSeq
                     && !Touches.isHiddenFrom(rival, hunk.action)) {
-                addWritten(rival, listCreatedOnScreen(rival, null));
+                addWritten(rival, listCreatedOnScreen(rival, false));
                 addTyped(rival);
             }
         }
@@ -194,7 +195,7 @@ final class WrittenText {
     /** Adds what {@code author} writes without the keys of other users that have only just appeared. */
     private void addTyped(Hunk author) {
         if (author.getEdit().isTyping && !author.hasLostNeighbor && hasUnseenKeys(author)) {
-            addWritten(author, listCreatedOnScreen(author, ids -> removeUnseenKeys(ids, author.action, false)));
+            addWritten(author, listCreatedOnScreen(author, true));
         }
     }
 
@@ -332,19 +333,27 @@ final class WrittenText {
         return hashes;
     }
 
-    private List<Fragment> listCreatedOnScreen(Hunk author, @Nullable UnaryOperator<IdList> filter) {
+    private List<Fragment> listCreatedOnScreen(Hunk author, boolean hidesUnseenKeys) {
         Edit edit = author.getEdit();
         Change change = author.screenChange;
-        return change == null || edit.action != author.action || edit.screenBefore == null || edit.screen == null
-                ? List.of()
-                : listCreated(
-                        edit.screenBefore,
-                        edit.screen,
-                        author.action.changes(),
-                        change.resultIndex(),
-                        change.getResultEndIndex(),
-                        author.action.readableSeq(),
-                        filter);
+        IdRope before = edit.screenBefore;
+        IdRope after = edit.screen;
+        if (change == null || edit.action != author.action || before == null || after == null) {
+            return List.of();
+        }
+        Supplier<List<Fragment>> listFragments = () -> listCreated(
+                before,
+                after,
+                author.action.changes(),
+                change.resultIndex(),
+                change.getResultEndIndex(),
+                author.action.readableSeq(),
+                hidesUnseenKeys ? ids -> removeUnseenKeys(ids, author.action, false) : null);
+        // Hidden text reads differently once it returns.
+        return author.action.readableSeq() > window.baseSeq
+                ? listFragments.get()
+                : window.fragmentCache.getFragments(
+                        new FragmentCache.Key(author, before, after, hidesUnseenKeys), listFragments);
     }
 
     private List<Fragment> listCreatedInLog(@Nullable UnaryOperator<IdList> filter) {

@@ -46,7 +46,8 @@ final class RecentEntries {
     List<PendingEdit> transformEdits(List<PendingEdit> edits, long baseSeq, long lastSeq) {
         // The edits ascend from baseSeq, so if this one has lastSeq, no other client has an entry in between.
         int entryCount = Math.toIntExact(lastSeq - baseSeq);
-        if (entryCount == 0 || (entryCount <= edits.size() && edits.get(entryCount - 1).seq() == lastSeq)) {
+        if (entryCount == 0
+                || (entryCount <= edits.size() && edits.get(entryCount - 1).seq() == lastSeq)) {
             return edits.subList(entryCount, edits.size());
         }
         return entries.transformEdits(edits, baseSeq, lastSeq);
