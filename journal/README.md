@@ -55,6 +55,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [idle-cost](idle-cost.md) | The CPU of idle coordinators, and heartbeats between cells |
 | [cold-loads](cold-loads.md) | Loading a document for its first keystroke |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
+| [lowest-level](lowest-level.md) | Servers run only from feature level 4, and a stopped cluster raises itself |
+| [sequencer-cpu](sequencer-cpu.md) | Where a sequencer's CPU goes under real typing, and what each change gained |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
 | [generations](generations.md) | New generations after a recovery of the coordinators; HTTP requests that name none |

@@ -16,14 +16,8 @@ public enum Feature {
     CONFLICT_CHECKS(3),
     /** The owner holds the list of participants, so clients neither repeat their selections nor answer newcomers. */
     PRESENCE_LISTS(3),
-    /** The coordinators hold a key that also signs resume tokens. */
-    RESUME_KEY(4),
     /** EDITS leaves the heartbeat interval as it is. */
     STABLE_HEARTBEAT_INTERVAL(3),
-    /** A stored mark has the context of its deleted passage, and the readers of its wordings. */
-    MARK_DETAILS(4),
-    /** A sequencer stores a copy of the revocations and of the feature level. */
-    LOCAL_METADATA(4),
     /** An owner lets other sequencers witness the commits that a replica lacks. */
     DELEGATED_WITNESSES(5),
     /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */

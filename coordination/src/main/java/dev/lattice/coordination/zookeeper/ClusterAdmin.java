@@ -2,7 +2,6 @@ package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.coordination.ClusterCreator;
 import dev.lattice.coordination.ClusterView;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ResumeKeyRecord;
@@ -64,14 +63,12 @@ public final class ClusterAdmin implements AutoCloseable {
         return isCreated;
     }
 
-    /** Creates the cluster's resume key, unless it has one or its feature level is too low. */
+    /** Creates the cluster's resume key, unless it has one. */
     public void createResumeKey(ResumeKeyRecord record) {
-        if (Feature.RESUME_KEY.isEnabledAt(readConfig().featureLevel())) {
-            var deadline = new Deadline(REQUEST_TIMEOUT);
-            while (blockingStore.compareAndSet(MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, null, record)
-                    == Outcome.UNKNOWN) {
-                deadline.pauseOrFail("cannot write the resume key");
-            }
+        var deadline = new Deadline(REQUEST_TIMEOUT);
+        while (blockingStore.compareAndSet(MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, null, record)
+                == Outcome.UNKNOWN) {
+            deadline.pauseOrFail("cannot write the resume key");
         }
     }
 

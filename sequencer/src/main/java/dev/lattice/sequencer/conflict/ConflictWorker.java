@@ -289,7 +289,9 @@ final class ConflictWorker implements DocumentLog.Listener {
             document.appendRecord(record);
             if (record instanceof LogRecord.DisputeCheckpoint checkpoint) {
                 storeIntervalNanos = STORE_INTERVAL_NANOS
-                        * Math.min(MAX_STORE_INTERVAL_COUNT, 1 + checkpoint.bytes().length / CHECKPOINT_BYTES_PER_INTERVAL);
+                        * Math.min(
+                                MAX_STORE_INTERVAL_COUNT,
+                                1 + checkpoint.bytes().length / CHECKPOINT_BYTES_PER_INTERVAL);
             }
         }
         if (round.storesState()) {
