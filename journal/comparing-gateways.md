@@ -33,3 +33,22 @@ After a failure, both clients try the hosts with the fewest failures first. Mere
 | 150 ms of delay each way; a keystroke is fast again after | 0.9 s | over 120 s |
 
 A `hot-room` run of 300 typists had no resume in 25 s, although its cold start had a p99 of 179 ms and a maximum of 499 ms. The peak load was not run.
+
+## Distant clients under overload
+
+A quarter of the peak on three sites collapsed: once edits took over 200 ms, TLS handshakes took two cores. With clients at 80 ms, the ping timeout of 100 ms left a margin of 20, so nearly every typist opened a second connection at once, and again every second while pings took 750 ms.
+
+- The timeout is now 100 ms above the connection's own round trip.
+- The client waits for a late `PONG` instead of connecting at the timeout. That `PONG` carries the gateway's queueing delay, and a delay that load explains is left to the servers, which compare all gateways without a handshake.
+- A silent gateway is compared after 700 ms instead of 100, and loses in one round instead of three, so a vanished one is still left within a second. Three rounds took 1.5 s, which failed that test.
+- The cooldown doubles.
+
+Connections that 18 typists at 80 ms opened in 40 s of `SiteTest`, while every packet took up to this much longer (one seed):
+
+| Delay | Before | With the median queueing delay | With the higher of that and the latest round |
+|---|---|---|---|
+| 30 ms | 18 | 0 | 0 |
+| 100 ms | 33 | 4 | 0 |
+| 300 ms | 77 | 23 | 13 |
+
+The last column also has the one-round rule. Clients of release 0.4.0 behave as before.

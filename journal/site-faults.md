@@ -31,3 +31,16 @@
 - **Cascades.** For 60 s after an eviction, the number of degraded nodes grows only by those that some observer reported within 2 s of it. A node that fails independently in that minute must be twice as slow as the degraded one to replace it, or wait.
 
 The moves and cascades have unit tests only. The cascade itself needs many machines, and was not repeated.
+
+## Real processes
+
+One run of `lattice bench` with three gateways, three sequencers, TLS and 60 typists, on three busy cores. Nothing was lost, and the healthy first 20 s had no eviction or owner change.
+
+| Fault | Longest pause | p99 of each 2 s afterwards, while it lasted |
+|---|---|---|
+| A site cannot send, for 15 s | 2.7 s | 169 to 187 ms |
+| Two sites cannot reach each other, for 15 s | 4.9 s | 156 to 180 ms |
+| A site is cut off for 5 s of every 12, three times | 3.7 s | No owner changed after the first return |
+| 300 ms between two sites, for 35 s | 1.3 s | **410 to 640 ms,** with a median of 115 |
+
+In the last, one site yielded after 3.4 s, as in the simulator. But the leading coordinator was in that site, and with three sequencers the coordinators witness each commit that lacks a replica. I infer that those writes crossed the slow link. The simulator has one coordinator, near everybody.

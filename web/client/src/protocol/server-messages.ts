@@ -79,7 +79,11 @@ const DECODERS = {
     key: reader.readVarint(),
     movesNow: readAppendedVarint(reader, 0) === 1,
   }),
-  29: (reader: ByteReader) => ({ type: "pong" as const, id: reader.readVarint() }),
+  29: (reader: ByteReader) => ({
+    type: "pong" as const,
+    id: reader.readVarint(),
+    queueingMillis: readAppendedVarint(reader, 0),
+  }),
   [UPLOADED]: (reader: ByteReader) => ({
     type: "uploaded" as const,
     uploadId: reader.readVarint(),

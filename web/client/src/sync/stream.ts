@@ -157,7 +157,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
       return;
     }
     if (message.type === "pong") {
-      this.#probe?.handlePong(connection, message.id);
+      this.#probe?.handlePong(connection, message.id, message.queueingMillis);
       return;
     }
     if (message.type === "opened") this.#requireSameUser(message.user);

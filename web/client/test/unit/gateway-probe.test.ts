@@ -4,7 +4,7 @@ import type { Connection } from "../../src/sync/connection.js";
 import { GatewayProbe } from "../../src/sync/gateway-probe.js";
 
 describe("a client that stalls for 300 ms while its ping is under way", () => {
-  const connection = { send: () => undefined } as unknown as Connection;
+  const connection = { send: () => undefined, roundTripMillis: 0 } as unknown as Connection;
   let probe: GatewayProbe;
   let comparisonCount: number;
 
@@ -30,15 +30,17 @@ describe("a client that stalls for 300 ms while its ping is under way", () => {
   });
 
   it("opens no second connection if the answer is waiting", () => {
-    probe.handlePong(connection, 1);
+    probe.handlePong(connection, 1, 0);
     vi.advanceTimersByTime(1000);
     expect(comparisonCount).toBe(0);
   });
 
-  it("compares gateways once the answer is as late again", () => {
-    vi.advanceTimersByTime(299);
-    expect(comparisonCount).toBe(0);
-    vi.advanceTimersByTime(1);
-    expect(comparisonCount).toBe(1);
+  it.each([
+    [299, 0],
+    [300, 1],
+  ])("takes an answer after another %d ms for late %d times", (delayMillis, expectedCount) => {
+    vi.advanceTimersByTime(delayMillis);
+    probe.handlePong(connection, 1, 0);
+    expect(comparisonCount).toBe(expectedCount);
   });
 });

@@ -70,6 +70,7 @@ class ScenarioRunner extends SeededRuntime implements Platform {
     },
     snapshotPart: (range: ByteRange) => this.#sendSnapshotPart(`${LARGE_TEXT}\n`, range),
     pong: (index: number) => this.#answerPing(this.#sockets[index]!),
+    pongWithQueueing: (millis: number) => this.#answerPing(this.#sockets[this.#currentIndex]!, millis),
     close: () => this.#sockets[this.#currentIndex]!.listener.handleClose("connection reset"),
     freezeHandshakes: () => (this.#freezesHandshakes = true),
     upgrade: (index: number) => this.#sockets[index]!.listener.handleOpen(),
@@ -166,8 +167,8 @@ class ScenarioRunner extends SeededRuntime implements Platform {
     this.#sendMessage(17, fields.writeBytes(content.subarray(...range)));
   }
 
-  #answerPing(socket: ScriptedSocket): void {
-    socket.listener.handleFrame(encodeMessage(29, writeVarints(socket.lastPingId)));
+  #answerPing(socket: ScriptedSocket, queueingMillis = 0): void {
+    socket.listener.handleFrame(encodeMessage(29, writeVarints(socket.lastPingId, queueingMillis)));
   }
 
   #sendMessage(type: number, fields: ByteWriter): void {

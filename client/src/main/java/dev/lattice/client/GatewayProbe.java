@@ -3,13 +3,14 @@ package dev.lattice.client;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.runtime.EventLoop;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether one connection's slow edits are due to its gateway, as docs/protocol.md describes. It pings that
- * gateway, and only if the answer is late does it ask for a second one and ping both at once. A slow owner or a slow
- * client link therefore moves nobody.
+ * gateway, and asks for a second one only if the answer is missing, or later than distance and the gateway's load explain.
+ * It then pings both at once. A slow owner, a slow client link or an overloaded cluster therefore moves nobody.
  */
 final class GatewayProbe {
     /** The owner of the connections. */
@@ -26,7 +27,15 @@ final class GatewayProbe {
         void onFasterGateway();
     }
 
-    private static final long MIN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** How much longer than the connection's own round trip a ping may take. */
+    private static final long PING_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A longer round trip at the connection's start may already be the gateway's fault. */
+    private static final long MAX_DISTANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A gateway reports its median queueing delay, and a ping may meet several times that. */
+    private static final int QUEUEING_MULTIPLE = 4;
+
     private static final long MIN_ADVANTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,10 +43,14 @@ final class GatewayProbe {
     /** After a comparison without a move, an overloaded cluster gets no further handshakes from this client. */
     private static final long MIN_COOLDOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** A gateway that vanishes during the cooldown must still be left within 3 s. */
-    private static final long COOLDOWN_PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+    private static final int MAX_COOLDOWN_EXPONENT = 3;
 
-    /** Several rounds, so that one pause of a healthy gateway moves nobody. */
+    /** A gateway is silent after this much more than a ping may take at first, and more if it has reported an overload. */
+    private static final long SILENCE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final long MAX_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Several rounds, so that one pause of a healthy gateway moves nobody. A silent one has had that time. */
     private static final int ROUND_COUNT = 3;
 
     private static final long NO_PING = 0;
@@ -50,11 +63,17 @@ final class GatewayProbe {
     private EventLoop.@Nullable Timer timer;
 
     private @Nullable GatewayConnection alternative;
-    private long pingTimeoutNanos = MIN_PING_TIMEOUT_NANOS;
+    private final long minPingTimeoutNanos;
+    private long pingTimeoutNanos;
+    private long loadNanos;
+    private long probeStartNanos;
+    private int cooldownExponent;
+    private boolean isLate;
     private long nextProbeNanos;
     private long cooldownEndNanos;
     private long pingCount;
     private long awaitedPingId = NO_PING;
+    private long firstPingId = NO_PING;
     private long pingSentNanos;
     private int lostRoundCount;
     private boolean comparing;
@@ -64,6 +83,8 @@ final class GatewayProbe {
         this.loop = loop;
         this.active = active;
         this.handler = handler;
+        minPingTimeoutNanos = PING_MARGIN_NANOS + Math.min(active.getRoundTripNanos(), MAX_DISTANCE_NANOS);
+        pingTimeoutNanos = minPingTimeoutNanos;
         nextProbeNanos = loop.getNanoTime();
         cooldownEndNanos = nextProbeNanos;
     }
@@ -96,6 +117,9 @@ final class GatewayProbe {
     }
 
     void handlePong(GatewayConnection connection, ServerMessage.Pong pong) {
+        if (connection == active && !hasAnswer && pong.id() == firstPingId && handleFirstAnswer(pong)) {
+            return;
+        }
         hasAnswer |= connection == active;
         if (pong.id() != awaitedPingId) {
             return;
@@ -106,9 +130,27 @@ final class GatewayProbe {
             return;
         }
         // A timely answer of the active gateway ends the probe. Its round trip is then what this client can expect.
-        long timeoutNanos = Math.max(MIN_PING_TIMEOUT_NANOS, 2 * roundTripNanos);
+        long timeoutNanos = Math.max(minPingTimeoutNanos, 2 * roundTripNanos);
         pingTimeoutNanos = comparing ? timeoutNanos : Math.min(pingTimeoutNanos, timeoutNanos);
         finishProbe();
+    }
+
+    /** Returns whether the answer to the probe's first ping has ended the probe or started a comparison. */
+    private boolean handleFirstAnswer(ServerMessage.Pong pong) {
+        hasAnswer = true;
+        long nowNanos = loop.getNanoTime();
+        loadNanos = QUEUEING_MULTIPLE * TimeUnit.MILLISECONDS.toNanos(pong.queueingMillis());
+        if (!isLate) {
+            return false;
+        }
+        // The servers compare loaded gateways themselves, and a handshake would add to the load.
+        boolean isDueToLoad = loadNanos > 0 && nowNanos - probeStartNanos <= pingTimeoutNanos + loadNanos;
+        if (isDueToLoad || (!comparing && nowNanos < cooldownEndNanos)) {
+            finishProbe();
+        } else if (!comparing) {
+            startComparison();
+        }
+        return true;
     }
 
     void finishProbe() {
@@ -116,7 +158,8 @@ final class GatewayProbe {
         nextProbeNanos = drawDeadlineNanos(MIN_PROBE_INTERVAL_NANOS);
         if (comparing) {
             comparing = false;
-            cooldownEndNanos = drawDeadlineNanos(MIN_COOLDOWN_NANOS);
+            cooldownEndNanos = drawDeadlineNanos(MIN_COOLDOWN_NANOS << cooldownExponent);
+            cooldownExponent = Math.min(cooldownExponent + 1, MAX_COOLDOWN_EXPONENT);
             handler.onComparisonEnd();
         }
     }
@@ -129,28 +172,41 @@ final class GatewayProbe {
         timer = null;
         alternative = null;
         awaitedPingId = NO_PING;
+        firstPingId = NO_PING;
         lostRoundCount = 0;
     }
 
     private void startProbe() {
         hasAnswer = false;
+        isLate = false;
         sendPings();
-        long timeoutNanos =
-                Math.max(pingTimeoutNanos, pingSentNanos < cooldownEndNanos ? COOLDOWN_PING_TIMEOUT_NANOS : 0);
-        long deadlineNanos = pingSentNanos + timeoutNanos;
-        // A timer that runs late shows that this process is behind, and may not have read the answer. It waits that
-        // long again, because a handshake would add to the load of both sides (journal/cold-start.md).
+        firstPingId = awaitedPingId;
+        probeStartNanos = pingSentNanos;
+        scheduleTimeout(probeStartNanos + pingTimeoutNanos, () -> {
+            isLate = true;
+            long silenceTimeoutNanos =
+                    Math.min(minPingTimeoutNanos + SILENCE_MARGIN_NANOS + loadNanos, MAX_SILENCE_TIMEOUT_NANOS);
+            scheduleTimeout(Math.max(loop.getNanoTime(), probeStartNanos + silenceTimeoutNanos), this::startComparison);
+        });
+    }
+
+    /**
+     * A timer that runs late shows that this process is behind, and may not have read the answer. It waits that long again,
+     * because a handshake would add to the load of both sides (journal/cold-start.md).
+     */
+    private void scheduleTimeout(long deadlineNanos, Runnable step) {
         scheduleStep(deadlineNanos, () -> {
             long lagNanos = loop.getNanoTime() - deadlineNanos;
             if (TimeUnit.NANOSECONDS.toMillis(lagNanos) == 0) {
-                startComparison();
+                step.run();
             } else {
-                scheduleStep(loop.getNanoTime() + lagNanos, this::startComparison);
+                scheduleStep(loop.getNanoTime() + lagNanos, step);
             }
         });
     }
 
     private void startComparison() {
+        Objects.requireNonNull(timer).cancel();
         awaitedPingId = NO_PING;
         comparing = true;
         handler.onComparisonStart();
@@ -158,7 +214,7 @@ final class GatewayProbe {
 
     private void loseRound() {
         awaitedPingId = NO_PING;
-        if (++lostRoundCount < ROUND_COUNT) {
+        if (hasAnswer && ++lostRoundCount < ROUND_COUNT) {
             scheduleStep(pingSentNanos + ROUND_INTERVAL_NANOS, this::sendPings);
         } else {
             handler.onFasterGateway();

@@ -106,7 +106,7 @@ class ClientConnectionTest {
             @Override
             public void onSend(FakeSocket target, ClientMessage message) {
                 if (message instanceof ClientMessage.Ping ping) {
-                    fixture.loop.execute(() -> target.deliverMessages(new ServerMessage.Pong(ping.id())));
+                    fixture.loop.execute(() -> target.deliverMessages(new ServerMessage.Pong(ping.id(), 0)));
                 }
             }
         };

@@ -101,7 +101,7 @@ class SendingPolicyTest {
                 recordPart(socket, part);
             } else if (message instanceof ClientMessage.Ping ping && ping.id() != 0) {
                 if (scenario.path("answersPings").asBoolean()) {
-                    fixture.loop.execute(() -> answerPing(socket));
+                    fixture.loop.execute(() -> answerPing(socket, 0));
                 } else {
                     recordAction(socket, "PING");
                 }
@@ -139,7 +139,8 @@ class SendingPolicyTest {
                     deliverMessage(new ServerMessage.Snapshot(
                             1, whole.checksum(), whole.totalBytes(), copyRange(whole.part(), value)));
                 }
-                case "pong" -> answerPing(sockets.get(value.intValue()));
+                case "pong" -> answerPing(sockets.get(value.intValue()), 0);
+                case "pongWithQueueing" -> answerPing(sockets.get(currentIndex), value.intValue());
                 case "close" -> sockets.get(currentIndex).listener.onClose("Connection reset");
                 case "freezeHandshakes" -> fixture.transport.frozenGateways.addAll(GATEWAYS);
                 case "upgrade" -> sockets.get(value.intValue()).listener.onOpen();
@@ -196,10 +197,10 @@ class SendingPolicyTest {
                     bytes, range.get(0).intValue(), range.path(1).asInt(bytes.length));
         }
 
-        private static void answerPing(FakeSocket socket) {
+        private static void answerPing(FakeSocket socket, int queueingMillis) {
             List<ClientMessage.Ping> pings = socket.getMessages(ClientMessage.Ping.class);
             socket.deliverMessages(
-                    new ServerMessage.Pong(pings.get(pings.size() - 1).id()));
+                    new ServerMessage.Pong(pings.get(pings.size() - 1).id(), queueingMillis));
         }
 
         private void deliverMessage(ServerMessage message) {

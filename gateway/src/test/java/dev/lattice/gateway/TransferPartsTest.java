@@ -232,7 +232,7 @@ class TransferPartsTest {
         connection.sendToGateway(new ClientMessage.Ping());
         connection.sendToGateway(new ClientMessage.Ping(5));
 
-        assertThat(connection.received.messages).containsExactly(new ServerMessage.Pong(5));
+        assertThat(connection.received.messages).containsExactly(new ServerMessage.Pong(5, 0));
     }
 
     private FakeConnection openLargeSnapshotAndDeleteItsText() {

@@ -127,6 +127,25 @@ class SiteTest {
         run.finish();
     }
 
+    /** Every packet takes up to {@code maxDelayMillis} longer, also on the clients' links, which no gateway can report. */
+    @ParameterizedTest
+    @CsvSource({"30, 0", "100, 1", "300, 18"})
+    void overloadOfAllGatewaysOpensFewConnections(int maxDelayMillis, int maxConnectionCount) {
+        startCluster();
+        int initialCount = countEditorConnections();
+
+        run.cluster.setMaxNetworkDelay(Duration.ofMillis(maxDelayMillis));
+        run.runFor(Duration.ofSeconds(40));
+
+        assertThat(countEditorConnections() - initialCount).isLessThanOrEqualTo(maxConnectionCount);
+    }
+
+    private int countEditorConnections() {
+        return run.workload.getEditors().stream()
+                .mapToInt(editor -> network.getConnectCount(editor.getName()))
+                .sum();
+    }
+
     private void assertRecoversAfterPause(Duration maxPause) {
         assertThat(measureLongestWait(Duration.ofSeconds(10))).isLessThan(maxPause);
         assertThat(measureLongestWait(Duration.ofSeconds(40))).isLessThan(PROMISED_LATENCY);

@@ -48,6 +48,7 @@ public final class SimulatedNetwork {
     private final Map<String, Impairment> impairments = new HashMap<>();
     private final Map<Route, Long> delayNanosByRoute = new HashMap<>();
     private final Map<Route, Double> lossProbabilityByRoute = new HashMap<>();
+    private final Map<String, Integer> connectCountsByHost = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
     private final Set<Route> preservedRoutes = new HashSet<>();
     private final Set<SimulatedLink> links = new LinkedHashSet<>();
@@ -95,6 +96,7 @@ public final class SimulatedNetwork {
 
     /** Connects an attached process to any named port. */
     public Link connectLink(SimulatedProcess process, String host, String port, LinkListener listener) {
+        connectCountsByHost.merge(process.getHost(), 1, Integer::sum);
         var link = new SimulatedLink(this, process, host);
         link.setListener(listener);
         links.add(link);
@@ -193,6 +195,11 @@ public final class SimulatedNetwork {
                         link.connectsHosts(firstPrefix, secondPrefix) || link.connectsHosts(secondPrefix, firstPrefix))
                 .mapToLong(link -> link.countSegments().sentCount())
                 .sum();
+    }
+
+    /** Returns how many connections {@code host} has started so far. */
+    public int getConnectCount(String host) {
+        return connectCountsByHost.getOrDefault(host, 0);
     }
 
     public boolean isBlocked(String sourceHost, String targetHost) {

@@ -488,7 +488,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                     "More than " + MAX_UNAUTHENTICATED_PINGS + " PING messages precede authentication");
         }
         if (ping.id() != 0 && connection.isWritable()) {
-            connection.send(new ServerMessage.Pong(ping.id()).toBytes());
+            long queueingMillis =
+                    TimeUnit.NANOSECONDS.toMillis(context.batchDelay().getQueueingNanos());
+            connection.send(new ServerMessage.Pong(ping.id(), Math.toIntExact(queueingMillis)).toBytes());
         }
     }
 

@@ -60,7 +60,7 @@ public sealed interface ServerMessage extends TypedMessage {
             case ResumeToken.TYPE -> new ResumeToken(fields.readBytes());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
             case Queued.TYPE -> new Queued();
-            case Pong.TYPE -> new Pong(fields.readVarint());
+            case Pong.TYPE -> new Pong(fields.readVarint(), fields.hasRemaining() ? fields.readVarint32() : 0);
             case Uploaded.TYPE -> new Uploaded(fields.readVarint(), fields.readVarint32());
             case EditsPart.TYPE ->
                 new EditsPart(fields.readVarint(), fields.readVarint32(), fields.readVarint32(), fields.readBytes());
@@ -367,8 +367,8 @@ public sealed interface ServerMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {}
     }
 
-    /** Answers a PING. */
-    record Pong(long id) implements ServerMessage {
+    /** Answers a PING. {@code queueingMillis} is the median delay that load adds to the gateway's own probes. */
+    record Pong(long id, int queueingMillis) implements ServerMessage {
         public static final int TYPE = 29;
 
         @Override
@@ -378,7 +378,7 @@ public sealed interface ServerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(id);
+            writer.writeVarint(id).writeVarint(queueingMillis);
         }
     }
 

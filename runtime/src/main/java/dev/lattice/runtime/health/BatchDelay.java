@@ -48,6 +48,11 @@ public final class BatchDelay {
         return Math.max(getBudgetDelayNanos(nowNanos), Math.min(maxNanos, queueingMultiple * queueingNanos));
     }
 
+    /** Returns the higher of the median and the latest round, which shows a sudden overload sooner. */
+    public long getQueueingNanos() {
+        return Math.max(queueingNanos, queueingByRound[(nextRoundIndex + ROUND_COUNT - 1) % ROUND_COUNT]);
+    }
+
     /** Returns how long input may wait: nothing until the bucket is half full, and an eighth of the limit when it is full. */
     public long getPollIntervalNanos(long nowNanos) {
         return Math.max(0, getBudgetDelayNanos(nowNanos) - maxBudgetNanos / 2) / 4;
