@@ -21,6 +21,7 @@ Only text and attributes, as [docs/content.md](../docs/content.md) defines them.
 | Columns have the order of the longest row | Sorted IDs | Two concurrent columns are ordered by the log. An order by ID would differ from that of the text, which the editor's positions follow |
 | `removed` is `row` or `column` | A flag | A row that is added concurrently has a cell in the removed column, which would keep that column displayed |
 | Bodies of notes end in a hidden empty line | The last body has the final newline | Two concurrent first footnotes would both format that newline, and one body would become a paragraph |
+| A text box is paragraphs, and the export puts them back into the box only if they have not grown | Always; never | A box clips its text, so a signed file could hide what was typed. Without the box, a letter's address moves into its body |
 | A reference whose stored number is outdated shows the true one, and is listed | Keeping it as text | Word shows the true one after an update, and LibreOffice at once. The stored number wins if it is another form of the true one |
 
 A client of schema version 1 gets `unsupported_schema` for such a document, and keeps its unsaved text. Downgrading the content for it would let it delete the newlines of cells that it cannot see.
@@ -50,6 +51,8 @@ Formatting one existing run went from 27 to 35 ns.
 ## Checks
 
 - LibreOffice's PDF of the export has the same words, in the same order, as that of the original: for 8 public contracts, 20 feature files, the 8 contracts as LibreOffice saves them, and the 17 test files of the npm package `mammoth`.
+  Of 40 templates of LibreOffice, 36 do. The others have a PAGE field without a stored result in their body, which stays empty.
+- In generated files, LibreOffice differs where it differs from the stored text: it counts a numbered paragraph in a covered cell, drops the number of `REF \r \p`, and recomputes references that an import keeps as text.
 - After two clauses, a footnote, a reference, a row, a column and a table were inserted into the agreement, LibreOffice showed the 1,183 numbers of the text export.
 - The parts of these exports validate against the ECMA-376 schemas in `poi-ooxml-full`, except for lengths such as `115.0` and a missing `gutter` that one source has too, and shapes of Word 2010 in one footer. Word itself was not available.
 - The two layouts gave the same result for about 3,300 random contents, where the run stopped at a difference of the export: a reference without words to a clause past `(aa)`. The tests keep 100.
@@ -58,6 +61,7 @@ Formatting one existing run went from 27 to 35 ns.
 
 - **A REF field works anywhere.** LibreOffice shows nothing for one within a table of contents, so all 21 numbers there vanished. They are links in the export.
 - **A symbol can be exported as its Unicode equivalent.** The run kept its symbol font, in which some of those characters mean something else. The export writes the source's code.
+- **A header can be written back as it is.** A TITLE or DOCPROPERTY field there is updated at once, from properties that the import has dropped, so its word vanished. Such fields become text.
 - **An undo may delete the row that it inserted.** Text that another user is typing there would join the next cell. The undo now marks the row removed. The newlines that then stay had to precede the text that earlier
   steps had deleted from the next cell, or the next undo put that text into the hidden row.
 - **The conflict detector needs no change.** Text does not touch the newline after it, so typing into an empty cell of a removed row was not marked. And adding a reference marked whatever was being typed in its target.

@@ -25,6 +25,9 @@ final class DraftLine {
     /** Those of its newline. */
     Attributes attributes;
 
+    /** The template's entry for the text box that the line was in, or empty. */
+    String boxId = "";
+
     DraftLine(Block.Paragraph paragraph, Attributes attributes) {
         this.paragraph = paragraph;
         this.attributes = attributes;

@@ -70,8 +70,7 @@ final class LineFlattener {
                 addLine(paragraph, location);
                 for (Inline inline : paragraph.inlines()) {
                     if (inline instanceof Inline.TextBox box) {
-                        omissions.addOmission(Omission.TEXT_BOXES);
-                        addBlocks(box.blocks(), location, depth);
+                        addTextBox(box, location, depth);
                     }
                 }
             } else if (block instanceof Block.Table table) {
@@ -79,6 +78,7 @@ final class LineFlattener {
             } else if (block instanceof Block.SectionEnd section && location.isEmpty()) {
                 if (lines.isEmpty()
                         || !isLastLineIn(location)
+                        || !lines.get(lines.size() - 1).boxId.isEmpty()
                         || lines.get(lines.size() - 1).attributes.hasValue("section")) {
                     addLine(EMPTY_PARAGRAPH, location);
                 }
@@ -87,6 +87,22 @@ final class LineFlattener {
                 lines.get(lines.size() - 1).attributes = Attributes.of("section", id);
             }
         }
+    }
+
+    private void addTextBox(Inline.TextBox box, Attributes location, int depth) {
+        omissions.addOmission(Omission.TEXT_BOXES);
+        int firstLine = lines.size();
+        addBlocks(box.blocks(), location, depth);
+        List<DraftLine> boxLines = lines.subList(firstLine, lines.size());
+        long length = boxLines.size()
+                + boxLines.stream()
+                        .flatMap(line -> line.paragraph.inlines().stream())
+                        .mapToLong(inline ->
+                                inline instanceof Inline.Run run ? run.text().length() : 1)
+                        .sum();
+        Map<String, String> state = Map.of("line", Integer.toString(firstLine), "length", Long.toString(length));
+        String id = box.drawing().isPresent() ? template.addEntry(state, box.drawing()) : "";
+        boxLines.forEach(line -> line.boxId = id);
     }
 
     private void addLine(Block.Paragraph paragraph, Attributes location) {

@@ -22,7 +22,8 @@ public enum Omission {
     FIELDS("Fields, such as dates, became text."),
     FORM_CONTROLS("Content controls and form fields became text."),
     TABLES("Tables that are too wide or nested too deeply became paragraphs."),
-    TEXT_BOXES("Text boxes became paragraphs after the one that they were anchored to."),
+    TEXT_BOXES(
+            "Text boxes became paragraphs after the one that they were anchored to. An export has most of them again, unless their text has grown."),
     LINKS("Links other than to web and email addresses became text."),
     BOOKMARKS("Bookmarks that no cross-reference uses were removed."),
     FONTS("Embedded fonts were left out."),

@@ -160,8 +160,13 @@ final class ReferenceMapper {
 
     private void finishField(OpenField open, DraftLine current) {
         Field field = open.field;
+        boolean isReference = field.type().equals("REF") || field.type().equals("NOTEREF");
+        if (isReference && open.result.line == current && open.result.firstPiece == current.pieces.size()) {
+            // Programs that generate files leave the result to Word.
+            current.pieces.add(new Piece("", Attributes.NONE));
+        }
         boolean isInOneLine = open.result.line == current && open.result.firstPiece < current.pieces.size();
-        if (isInOneLine && (field.type().equals("REF") || field.type().equals("NOTEREF"))) {
+        if (isInOneLine && isReference) {
             open.result.endPiece = current.pieces.size();
             candidates.add(new Candidate(open.result, selectForms(field), false));
         } else if (field == contentsField || !isInContents()) {
@@ -292,7 +297,9 @@ final class ReferenceMapper {
         String form = candidate.forms.get(0).getString("refForm");
         if (form.equals("text") || form.equals("note")) {
             // The text of a reference leaves out the objects in its bookmark.
-            if (range.getPieces().isEmpty() || range.getPieces().stream().anyMatch(resultPieces::contains)) {
+            if (range.getPieces().isEmpty()
+                    || range.getPieces().size() > Layout.MAX_REFERENCE_TEXT_LENGTH
+                    || range.getPieces().stream().anyMatch(resultPieces::contains)) {
                 return "";
             }
             usedNames.add(name);
@@ -342,7 +349,7 @@ final class ReferenceMapper {
             return false;
         }
         String stored = DIRECTIONAL_MARKS.matcher(candidate.result.getText()).replaceAll("");
-        if (!normalizeSpaces(stored).equals(normalizeSpaces(computed))) {
+        if (!stored.isEmpty() && !normalizeSpaces(stored).equals(normalizeSpaces(computed))) {
             Optional<Attributes> otherForm = findMatchingForm(objects, stored, layout, displayed);
             if (otherForm.isPresent()) {
                 objects = List.of(otherForm.get());

@@ -74,16 +74,22 @@ final class RunMapper {
         }
         String contentsInstruction = references.finishLine();
         // A line that only completes a cell or a note has no paragraph in the source.
-        if (line.paragraph.properties().isPresent() || !line.pieces.isEmpty()) {
+        if (line.paragraph.properties().isPresent() || !line.pieces.isEmpty() || !line.boxId.isEmpty()) {
             Map<String, String> state = Map.of(
-                    "block", line.attributes.getString("block"),
+                    "block",
+                    line.attributes.getString("block"),
                     "list",
-                            hasLiteralLabel
-                                    ? "literal"
-                                    : line.attributes.getString("list").split("\\|", 2)[0],
-                    "indent", Integer.toString(line.attributes.getInteger("indent", 0)),
-                    "align", line.attributes.getString("align"),
-                    "contents", contentsInstruction);
+                    hasLiteralLabel
+                            ? "literal"
+                            : line.attributes.getString("list").split("\\|", 2)[0],
+                    "indent",
+                    Integer.toString(line.attributes.getInteger("indent", 0)),
+                    "align",
+                    line.attributes.getString("align"),
+                    "box",
+                    line.boxId,
+                    "contents",
+                    contentsInstruction);
             line.attributes =
                     line.attributes.with("style", template.addEntry(state, line.paragraph.properties(), base));
         }

@@ -37,6 +37,7 @@ class StructureImportTest {
         "REF top \\r \\* MERGEFORMAT, Article I, {Article I}",
         "REF top \\n \\t, I, {I}",
         "REF fees \\h, Fees, {Fees}",
+        "REF fees \\w, '', {1.1(a)}",
         "REF fees \\w \\p, 1.1(a) above, {1.1(a)} {above}"
     })
     void keepsAReferenceAutomatic(String instruction, String result, String expectedText) {
@@ -197,6 +198,26 @@ class StructureImportTest {
     }
 
     @Test
+    void writesATextBoxBackUnlessItsTextHasGrown() {
+        String content = createParagraph("", "Seal") + "<tbl><tr>" + createCell("", "By") + "</tr></tbl><p/>";
+        DocxImport imported = new TestFile("<p>" + createRun("Sign")
+                        + "<r><pict><v:rect style='top:7pt'><v:textbox><txbxContent>" + content
+                        + "</txbxContent></v:textbox></v:rect></pict></r></p>" + createParagraph("", "End"))
+                .importFile();
+        Document document = Document.fromContent(decodeContent(imported));
+
+        assertThat(renderLines(imported)).containsExactly("Sign", "Seal", "<By>", "", "End");
+        assertThat(exportEntries(document.toDelta()).get("word/document.xml"))
+                .containsPattern("Sign.*top:7pt.*<w:txbxContent>.*Seal.*By.*</w:txbxContent>.*End");
+
+        document.apply(Delta.insertAt("Sign\nSeal".length(), " and stamp"));
+
+        assertThat(exportEntries(document.toDelta()).get("word/document.xml"))
+                .contains("Seal and stamp")
+                .doesNotContain("txbxContent");
+    }
+
+    @Test
     void reportsTheImagesThatDoNotFitADocument() {
         String shape = "<r><pict><v:shape><v:imagedata r:id='%s'/></v:shape></pict></r>";
         DocxImport imported = new TestFile(
@@ -239,6 +260,28 @@ class StructureImportTest {
         assertThat(entries.get("word/styles.xml")).contains("Garamond");
         assertThat(entries.get("word/header1.xml")).contains(">Draft<");
         assertThat(entries.get("word/footer2.xml")).contains("PAGE").doesNotContain("altChunk");
+    }
+
+    @Test
+    void replacesTheFieldsOfAFooterThatReadDocumentPropertiesByTheirText() {
+        String condition =
+                "IF </instrText></r>" + createField("DOCVARIABLE show", createRun("on")) + "<r><instrText> = on A B";
+        String footer = "<p>" + createField("DOCPROP</instrText><instrText>ERTY Number", createRun("No. 7"))
+                + createField(condition, createRun("A")) + "<fldSimple @instr='TITLE'>" + createRun("Lease")
+                + "</fldSimple>"
+                + createField("STYLEREF Title", createRun("Terms")) + "</p>";
+
+        DocxImport imported = new TestFile("<p/><sectPr><footerReference @type='default' r:id='footer'/></sectPr>")
+                .withPart("footer", footer)
+                .importFile();
+
+        assertThat(imported.omissions()).isEqualTo(Map.of(Omission.FIELDS, 3));
+        String exported = exportEntries(decodeContent(imported)).getOrDefault("word/footer1.xml", "");
+        assertThat(exported.replaceAll("<[^>]*>", "").strip()).isEqualTo("No. 7ALeaseSTYLEREF TitleTerms");
+        assertThat(exported)
+                .containsOnlyOnce("\"begin\"")
+                .containsOnlyOnce("\"end\"")
+                .doesNotContain("fldSimple");
     }
 
     @Test

@@ -23,7 +23,8 @@ public sealed interface Inline {
 
     record NoteReference(WordDocument.NoteId note, RunFormat format) implements Inline {}
 
-    record TextBox(List<Block> blocks) implements Inline {}
+    /** @param drawing the shape without its paragraphs, or absent if it has other content too */
+    record TextBox(List<Block> blocks, Element drawing) implements Inline {}
 
     /** @param type {@code page} or {@code column} */
     record Break(String type, RunFormat format) implements Inline {}

@@ -197,6 +197,14 @@ final class InlineReader {
         } else {
             readShapeText(drawing, style, revisions);
             int pictureCount = Math.max(Pictures.countPictures(drawing), inlines.size() == previousCount ? 1 : 0);
+            if (pictureCount == 0
+                    && inlines.size() == previousCount + 1
+                    && inlines.get(previousCount) instanceof Inline.TextBox box) {
+                Element frame = drawing.replaceAll(element -> element.name().equals("txbxContent")
+                        ? Element.create("txbxContent", Map.of(), List.of())
+                        : element);
+                inlines.set(previousCount, new Inline.TextBox(box.blocks(), context.retainElement(frame)));
+            }
             Optional<Inline.Image> picture = pictureCount == 0
                     ? Optional.empty()
                     : Pictures.readPicture(drawing, story, style.format(), getLink());
@@ -215,7 +223,7 @@ final class InlineReader {
     private void readShapeText(Element shape, RunStyle style, Set<Effect> revisions) {
         if (shape.name().equals("txbxContent")) {
             var boxStory = new Story(context, story.relationships(), story.isInNote());
-            addInline(new Inline.TextBox(BlockReader.readBlocks(boxStory, revisions, shape)), style);
+            addInline(new Inline.TextBox(BlockReader.readBlocks(boxStory, revisions, shape), Element.ABSENT), style);
         } else if (shape.name().equals("other:textpath")) {
             addText(decodeText(shape.getAttribute("string"), ""), style);
         } else {

@@ -54,7 +54,7 @@ final class TemplateReader {
 
     /** Reads a header or a footer. */
     private static Element readHeader(WordPackage file, String id, PackagePart part, Omissions omissions) {
-        Element root = file.readPart(part);
+        Element root = HeaderFields.replaceExternalFields(file.readPart(part), omissions);
         PartRelationships relationships = file.readRelationships(part);
         List<Element> children = new ArrayList<>(List.of(root));
         relationships

@@ -9,9 +9,9 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.protocol.content.Block;
 import dev.lattice.protocol.content.Line;
 import dev.lattice.protocol.content.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the paragraphs and tables of one part. */
 final class BlockWriter {
@@ -20,10 +20,6 @@ final class BlockWriter {
     private final Predicate<String> isHeaderId;
     private final ParagraphStyles styles;
     private final RunWriter runs;
-    /** The last entry of a table of contents ends its field, so an entry waits for the next block. */
-    private @Nullable Line pendingEntry;
-
-    private boolean endsInParagraph;
 
     BlockWriter(ExportContext context, XmlWriter xml, RunWriter runs, Predicate<String> isHeaderId) {
         this.context = context;
@@ -35,19 +31,11 @@ final class BlockWriter {
 
     void writeDocument(Element lastSection) {
         xml.appendMarkup("<w:document" + Namespaces.DECLARATIONS + "><w:body>");
-        context.layout.visitBody(this::writeBodyBlock);
-        if (pendingEntry != null) {
-            finishParagraph(true);
-        }
-        xml.appendMarkup(endsInParagraph ? "" : "<w:p/>");
+        var body = new Flow(true, false);
+        context.layout.visitBody(body::writeBlock);
+        body.finish();
         ElementWriter.writeElement(xml, lastSection, "", isHeaderId);
         xml.appendMarkup("</w:body></w:document>");
-    }
-
-    /** Writes a cell or a note. As Word requires, it ends in a paragraph. */
-    void writeBlocks(List<Block> blocks) {
-        blocks.forEach(this::writeBlock);
-        xml.appendMarkup(!blocks.isEmpty() && blocks.get(blocks.size() - 1) instanceof Line ? "" : "<w:p/>");
     }
 
     /** @param markContent the children of the run that shows the note's number */
@@ -60,41 +48,9 @@ final class BlockWriter {
             xml.appendMarkup("<w:r><w:t xml:space=\"preserve\"> </w:t></w:r>");
         }
         runs.writeRuns(first, style);
-        finishParagraph(false);
-        List<Block> rest = blocks.subList(startsWithLine ? 1 : 0, blocks.size());
-        if (!rest.isEmpty()) {
-            writeBlocks(rest);
-        }
-    }
-
-    private void writeBodyBlock(Block block) {
-        String instruction = block instanceof Line line ? styles.getContentsInstruction(line) : "";
-        boolean continuesField = pendingEntry != null
-                && styles.getContentsInstruction(pendingEntry).equals(instruction);
-        if (pendingEntry != null) {
-            finishParagraph(!continuesField);
-            pendingEntry = null;
-        }
-        if (block instanceof Line line && !instruction.isEmpty()) {
-            ParagraphStyle style = startParagraph(line);
-            if (!continuesField) {
-                runs.startField(instruction, "");
-            }
-            runs.writeContentsEntry(line, style);
-            pendingEntry = line;
-        } else {
-            writeBlock(block);
-        }
-        endsInParagraph = block instanceof Line;
-    }
-
-    private void writeBlock(Block block) {
-        if (block instanceof Line line) {
-            runs.writeRuns(line, startParagraph(line));
-            finishParagraph(false);
-        } else if (block instanceof Table table) {
-            new TableWriter(context.template, xml, this::writeBlocks).writeTable(table);
-        }
+        var note = new Flow(false, false);
+        note.isParagraphOpen = true;
+        note.writeAll(blocks.subList(startsWithLine ? 1 : 0, blocks.size()));
     }
 
     private ParagraphStyle startParagraph(Line line) {
@@ -103,10 +59,88 @@ final class BlockWriter {
         return style;
     }
 
-    private void finishParagraph(boolean endsField) {
-        if (endsField) {
-            runs.writeFieldCharacter("end", "");
+    /**
+     * The blocks of the body, a note, a cell or a text box. A paragraph stays open until the next block is known, because it
+     * anchors the text boxes that follow it, and ends the field of a table of contents if it is its last entry.
+     */
+    private final class Flow {
+        private final boolean isBody;
+        private final boolean isInBox;
+        private final List<Block> boxBlocks = new ArrayList<>();
+        private String boxId = "";
+        private String contentsInstruction = "";
+        private boolean isParagraphOpen;
+
+        Flow(boolean isBody, boolean isInBox) {
+            this.isBody = isBody;
+            this.isInBox = isInBox;
         }
-        xml.appendMarkup("</w:p>");
+
+        void writeAll(List<Block> blocks) {
+            blocks.forEach(this::writeBlock);
+            finish();
+        }
+
+        void writeBlock(Block block) {
+            String blockBoxId = isInBox ? "" : context.boxes.findBoxId(block);
+            if (!blockBoxId.equals(boxId)) {
+                writeBox();
+                boxId = blockBoxId;
+            }
+            if (!boxId.isEmpty()) {
+                boxBlocks.add(block);
+                return;
+            }
+            String instruction = isBody && block instanceof Line line ? styles.getContentsInstruction(line) : "";
+            boolean continuesField = instruction.equals(contentsInstruction);
+            closeParagraph(continuesField);
+            contentsInstruction = instruction;
+            if (block instanceof Line line) {
+                ParagraphStyle style = startParagraph(line);
+                isParagraphOpen = true;
+                if (instruction.isEmpty()) {
+                    runs.writeRuns(line, style);
+                    return;
+                }
+                if (!continuesField) {
+                    runs.startField(instruction, "");
+                }
+                runs.writeContentsEntry(line, style);
+            } else if (block instanceof Table table) {
+                new TableWriter(context.template, xml, blocks -> new Flow(false, isInBox).writeAll(blocks))
+                        .writeTable(table);
+            }
+        }
+
+        /** As Word requires, the last block is a paragraph. */
+        void finish() {
+            writeBox();
+            openParagraph();
+            closeParagraph(false);
+        }
+
+        private void writeBox() {
+            if (!boxBlocks.isEmpty()) {
+                openParagraph();
+                TextBoxes.Frame frame = context.boxes.getFrame(boxId);
+                xml.appendMarkup(frame.start());
+                new Flow(false, true).writeAll(boxBlocks);
+                xml.appendMarkup(frame.end());
+                boxBlocks.clear();
+            }
+        }
+
+        private void openParagraph() {
+            xml.appendMarkup(isParagraphOpen ? "" : "<w:p>");
+            isParagraphOpen = true;
+        }
+
+        private void closeParagraph(boolean continuesField) {
+            if (!contentsInstruction.isEmpty() && !continuesField) {
+                runs.writeFieldCharacter("end", "");
+            }
+            xml.appendMarkup(isParagraphOpen ? "</w:p>" : "");
+            isParagraphOpen = false;
+        }
     }
 }

@@ -20,6 +20,7 @@ final class ExportContext {
     final Template template;
     final StyleSheet styles;
     final NumberingWriter lists;
+    final TextBoxes boxes;
     final Map<String, String> imagePaths = new LinkedHashMap<>();
     private final Map<String, Integer> sectionEndLines = new HashMap<>();
     private final Map<String, Integer> bookmarkNumbers = new HashMap<>();
@@ -33,7 +34,9 @@ final class ExportContext {
         template = Template.parseValue(templateValue, meter);
         styles = new StyleSheet(template);
         lists = new NumberingWriter(template.getPart("numbering"), styles.getStyles());
+        boxes = new TextBoxes(template);
         layout.visitBlocks(block -> {
+            block.visitLines(boxes::addLine);
             block.visitLines(lists::addLine);
             if (block instanceof Line line
                     && line.attributes().hasValue("section")
