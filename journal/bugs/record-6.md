@@ -12,3 +12,5 @@ follow the announced interval. The find's script gave at most 268 ms in six part
 **Test.** `FanOutTest` checks the announced interval, and the SDK's `short-partition.test.ts` the result of that interval. Only a real kernel shows the retransmissions.
 
 **Cost.** An idle connection gets about 2.3 times as many heartbeats (computed): 6,000 instead of 2,600 a second from a gateway with 10,000 of them.
+
+**Later.** The interval is 4 s again wherever the gateway [can cap the backoff](../gateway-writes.md#heartbeats).
