@@ -15,7 +15,7 @@
 | A site sends but cannot receive | 1.7 s | None | 1.7 s |
 | Both directions between two sites are cut | 4.5 s | None | 4.5 s |
 | 300 ms between two sites | 460 to 860 ms for as long as it lasts | One site yields | Under 190 ms from 10 s |
-| 5% loss between two sites | About 500 ms for as long as it lasts, in one of two runs | The same | 170 to 230 ms from 10 s, in ten seeds: a commit still waits up to 55 ms for the replica behind that link |
+| 5% loss between two sites | About 500 ms for as long as it lasts, in one of two runs | The same | Under 200 ms from 10 s; up to 230 while commits still waited for the degraded replica |
 | A site is cut off for 8 s of every 16 | Its shards returned and failed over in each period: 24 takeovers in 100 s | A longer stable period | 6 takeovers |
 
 ## Choices

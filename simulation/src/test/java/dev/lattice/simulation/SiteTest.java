@@ -27,9 +27,6 @@ class SiteTest {
     private static final int EDITOR_COUNT = 18;
     private static final Duration PROMISED_LATENCY = Duration.ofMillis(200);
 
-    /** How long a commit waits for a replica 15 ms away whose packet was lost. */
-    private static final Duration LATE_REPLICA_TIMEOUT = Duration.ofMillis(55);
-
     private final ScheduleContext context = new ScheduleContext(1);
     private final ClusterRun run = new ClusterRun(context, createSettings());
     private final SimulatedNetwork network = run.cluster.getNetwork();
@@ -90,9 +87,7 @@ class SiteTest {
             network.setRouteLoss(target, source, lossProbability);
         });
 
-        assertThat(measureLongestWait(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(1));
-        assertThat(measureLongestWait(Duration.ofSeconds(40)))
-                .isLessThan(lossProbability > 0 ? PROMISED_LATENCY.plus(LATE_REPLICA_TIMEOUT) : PROMISED_LATENCY);
+        assertRecoversAfterPause(Duration.ofSeconds(1));
         assertThat(listOwningSites()).hasSize(2).doesNotContain(secondSite);
         assertThat(run.cluster.getGateways().stream()
                         .filter(GatewayHost::isDegraded)
