@@ -15,6 +15,13 @@ Most contracts are never opened again, and RocksDB never rewrites a settled file
 `StoreScrubber` reads up to 1 MiB per step, at 4 MiB/s, and hands a damaged shard to `reportCorruption`. That rate covers 2 million contracts of 50 kB on 12 sequencers in 1.7 hours (computed).
 Its cursor is stored every 64 MiB, so restarts do not starve the last shards. The reported age counts from the start of the last complete pass, which is an upper bound.
 
+## On real processes
+
+One bit was flipped in a table file of each of two sequencers. Each scrub found its two affected shards 70 to 80 s after the start, and copied them within a second.
+The purge of the replaced replicas then compacted the bad block, so **both nodes exited,** as after any compaction of one. I had expected the copy to end the repair. Their next start salvaged the stores, and `admin verify` found all 600 documents intact.
+
+Not built: purges that wait for each other after damage. It would not hold back RocksDB's own compactions; a compaction that skips a bad block under a range deletion would be the real fix.
+
 ## Limits
 
 - It verifies checksums, and compares no replicas: that remains the job of `admin verify`.
