@@ -249,6 +249,7 @@ data:
         timeout client 130s
         timeout server 130s
         option http-no-delay
+        option forwardfor
         retry-on conn-failure
         option redispatch 1
 
