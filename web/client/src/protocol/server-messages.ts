@@ -59,7 +59,6 @@ const DECODERS = {
     retryable: reader.readBoolean(),
     retryAfterMillis: reader.readVarint(),
   }),
-  // MOVE, which gateways of release 0.2.0 send.
   25: (reader: ByteReader) => ({
     type: "presence" as const,
     updates: readPresenceUpdates(reader),

@@ -39,8 +39,7 @@ final class RevocationRoutes {
                                                 DocumentRequest.Revoke.TYPE, user.getBytes(StandardCharsets.UTF_8))
                                         .highBits())),
                         DocumentResponse.Committed.class))
-                // A sequencer of release 0.3.0 answers 0.
-                .thenApply(committed -> committed.seq() == 0 ? call.getStartMillis() : committed.seq())
+                .thenApply(DocumentResponse.Committed::seq)
                 .thenApply(issuedBeforeMillis ->
                         ApiResponse.createJson(200, json -> json.writeNumberField("issuedBefore", issuedBeforeMillis)));
     }

@@ -132,7 +132,6 @@ public final class ClientRoutes {
         return urls;
     }
 
-    /** Compares IDs, because a sequencer of release 0.2.0 relays identities without their zones. */
     private boolean isSelf(GatewayIdentity gateway) {
         return gateway.gatewayId().equals(identity.gatewayId());
     }

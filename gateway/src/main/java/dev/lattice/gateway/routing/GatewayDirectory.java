@@ -30,9 +30,7 @@ final class GatewayDirectory {
         var balances = new HashMap<Tally, Integer>();
         for (GatewayDirectory directory : directories) {
             directory.listedGateways.forEach((gatewayId, identity) -> {
-                // A sequencer of release 0.2.0 drops the zone.
-                identities.merge(
-                        gatewayId, identity, (first, second) -> second.zone().isEmpty() ? first : second);
+                identities.put(gatewayId, identity);
                 balances.merge(new Tally(directory.cell, gatewayId), 1, Integer::sum);
             });
         }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whom a degraded gateway serves: the clients that reach no other gateway. One of release 0.2.0 does not say so,
+ * Decides whom a degraded gateway serves: the clients that reach no other gateway. One without a {@code gatewayChoice} does not say so,
  * and shows it by a third attempt in quick succession.
  */
 final class DegradedAdmission {

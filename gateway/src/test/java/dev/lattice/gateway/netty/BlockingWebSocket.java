@@ -28,9 +28,14 @@ final class BlockingWebSocket implements AutoCloseable {
     private final DataInputStream input;
 
     BlockingWebSocket(Socket socket, String documentId) throws IOException {
+        this(socket, documentId, "");
+    }
+
+    BlockingWebSocket(Socket socket, String documentId, String extraHeaders) throws IOException {
         this.socket = socket;
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-        sendRaw(createHandshake(documentId, "lattice.v9, lattice.v1", "").getBytes(StandardCharsets.US_ASCII));
+        sendRaw(createHandshake(documentId, "lattice.v9, lattice.v1", extraHeaders)
+                .getBytes(StandardCharsets.US_ASCII));
         // The key and this value are the example of RFC 6455.
         assertThat(readResponseHead(input))
                 .startsWith("HTTP/1.1 101")

@@ -64,6 +64,18 @@ class WebSocketServerTest {
     }
 
     @Test
+    void announcesShorterHeartbeatIntervalBehindProxy() throws IOException {
+        try (var client =
+                new BlockingWebSocket(fixture.connectSocket(), DOCUMENT, "x-forwarded-for: 192.0.2.1\r\n").open()) {
+            client.readUntil(
+                    () -> !client.received.getAll(ServerMessage.Heartbeat.class).isEmpty());
+
+            assertThat(client.received.getLast(ServerMessage.Heartbeat.class).intervalMillis())
+                    .isEqualTo(1_800);
+        }
+    }
+
+    @Test
     void stalledReaderDelaysNobodyAndReceivesEveryEntry() throws IOException {
         try (var stalled = connect().open();
                 var otherLoopReader = connect().open();

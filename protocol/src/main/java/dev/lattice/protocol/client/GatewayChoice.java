@@ -4,7 +4,7 @@ import dev.lattice.protocol.codec.ByteReader;
 
 /** What a client's {@code OPEN} says about its other gateways. The ordinal is the encoding. */
 public enum GatewayChoice {
-    /** The client says nothing, as those of release 0.2.0. It needs {@code MOVE}. */
+    /** The client says nothing. It needs {@code MOVE}. */
     UNSTATED,
     /** A degraded gateway should refuse the client. */
     HAS_ALTERNATIVES,
