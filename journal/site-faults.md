@@ -24,7 +24,7 @@
   so that message plus an overdue probe is the proof, and needs no new field. A gateway that was paused has no overdue probe, since it counts in ticks.
 - **Slow links.** Each site's gateways heard their local sequencer first, judged the other site's gateways degraded, and kept that verdict. So every sequencer logged evictions and no client moved.
   Evicting one site's gateways is not enough either: the other site's still cross the link to its sequencer. Both sites' gateways would exceed the cap of a third. All judges now prefer the gateways that the first sequencer by ID reports,
-  and a sequencer yields to a third of the working gateways once a gateway is degraded. With uneven sites, the caps can leave some clients on the slow link.
+  and a sequencer yields to a third of the working gateways once a gateway is degraded. Under loss, the other site yields if its sequencer is reported first. With uneven sites, the caps can leave some clients on the slow link.
 - **Flapping.** A lost sequencer is no member, so it never had a probation. Giving it one was rejected: the monitor cannot tell a cut from a restart, and a cluster would be unhealthy after every second restart. The log knows incarnations, so `Peer` doubles its stable period.
   Clients still return to the site's gateways after their own doubling delay, and each such return can cost one pause of 1.4 s.
 - **Moves.** A degraded gateway asked all clients to move at once, although about 95% of the peak's connections are idle. Active documents now go first and idle clients over 60 s, so an eviction of 11 s moves a fifth of them.
