@@ -1,11 +1,9 @@
 package dev.lattice.archive.write;
 
 import dev.lattice.archive.cluster.ClusterSource;
-import dev.lattice.archive.cluster.ShardTaskRunner;
 import dev.lattice.archive.format.ShardCursor;
 import dev.lattice.sequencer.admin.AdminRequest;
 import dev.lattice.sequencer.admin.LogPage;
-import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,10 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -27,15 +26,17 @@ final class LogPoller {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogPoller.class);
     private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_ROUND_BYTES = 64 << 20;
-    private static final int MAX_ANSWER_BYTES = 4 << 20;
+    private static final int MAX_ANSWER_BYTES = 8 << 20;
 
     /** {@code page} continues {@code cursor}, unless the entries between them cannot be read. */
     record Answer(ShardCursor cursor, long requestMillis, LogPage page) {}
 
+    private record Poll(Future<List<Answer>> answers, long deadlineNanos) {}
+
     private final ClusterSource cluster;
     private final InstantSource clock;
     private final Executor executor;
-    private final Map<String, Future<List<Answer>>> pollsByNode = new TreeMap<>();
+    private final Map<String, Poll> pollsByNode = new TreeMap<>();
 
     LogPoller(ClusterSource cluster, InstantSource clock, Executor executor) {
         this.cluster = cluster;
@@ -43,28 +44,33 @@ final class LogPoller {
         this.executor = executor;
     }
 
-    /** Returns the answers that have arrived, which may be for the cursors of an earlier round. */
-    List<Answer> pollOwners(List<ShardCursor> cursors) throws IOException, InterruptedException {
+    /** Asks each owner that has no request in progress. */
+    void startPolls(List<ShardCursor> cursors) {
         // An answer's size is limited, so the shards that are furthest behind come first.
         Map<String, List<Integer>> shardsByOwner = IntStream.range(0, cursors.size())
                 .boxed()
                 .sorted(Comparator.comparingLong(shard -> cursors.get(shard).completeMillis()))
                 .collect(Collectors.groupingBy(cluster::getOwner));
         shardsByOwner.keySet().removeIf(nodeId -> nodeId.isEmpty() || pollsByNode.containsKey(nodeId));
-        var unansweredCount = new CountDownLatch(shardsByOwner.size());
         shardsByOwner.forEach((nodeId, shards) -> {
             int maxBytes = Math.min(MAX_ANSWER_BYTES, MAX_ROUND_BYTES / shardsByOwner.size());
-            var poll = CompletableFuture.supplyAsync(() -> pollOwner(nodeId, shards, cursors, maxBytes), executor);
-            pollsByNode.put(nodeId, poll);
-            var unused = poll.whenComplete((answers, failure) -> unansweredCount.countDown());
+            var answers = CompletableFuture.supplyAsync(() -> pollOwner(nodeId, shards, cursors, maxBytes), executor);
+            pollsByNode.put(nodeId, new Poll(answers, System.nanoTime() + ANSWER_TIMEOUT_NANOS));
         });
-        boolean unused = unansweredCount.await(ANSWER_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the answers that arrive in time. A late one is returned by a later call, when its cursors may be outdated. */
+    List<Answer> collectAnswers() throws InterruptedException {
         List<Answer> answers = new ArrayList<>();
         for (var polls = pollsByNode.values().iterator(); polls.hasNext(); ) {
-            Future<List<Answer>> poll = polls.next();
-            if (poll.isDone()) {
+            Poll poll = polls.next();
+            try {
+                answers.addAll(poll.answers().get(poll.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS));
                 polls.remove();
-                answers.addAll(ShardTaskRunner.getResult(poll));
+            } catch (TimeoutException late) {
+                LOGGER.debug("Continuing without the answer of an owner", late);
+            } catch (ExecutionException exception) {
+                throw new IllegalStateException("A poll has failed unexpectedly", exception);
             }
         }
         return answers;

@@ -90,7 +90,8 @@ final class SegmentWriter {
         boolean hasChanged = isForced;
         boolean hasBacklog = false;
         var answeredShards = new BitSet();
-        for (LogPoller.Answer answer : poller.pollOwners(position.cursors())) {
+        poller.startPolls(position.cursors());
+        for (LogPoller.Answer answer : poller.collectAnswers()) {
             LogPage page = answer.page();
             ShardCursor cursor = cursors.get(page.shard());
             // A former owner can answer late, and for an earlier recovery epoch.
@@ -107,6 +108,10 @@ final class SegmentWriter {
                 hasChanged = true;
                 pages.add(page);
             }
+        }
+        if (hasBacklog) {
+            // The owners read while this segment is written. If that fails, their answers match no cursor.
+            poller.startPolls(List.copyOf(cursors));
         }
         var revocations = new LinkedHashSet<>(cluster.listRevocations());
         List<StoredRevocation> newRevocations = revocations.stream()
