@@ -129,11 +129,6 @@ public final class DocumentApplier implements EntryApplier {
             KeyValueReader store,
             WriteBatch batch,
             boolean isDamageTolerated) {
-        if (records.size() == 1
-                && records.get(0).record() instanceof LogRecord.Restoration part
-                && tryRestoreWholeDocument(shard, part, store, batch)) {
-            return;
-        }
         List<WriteBatch.Mutation> mutations = batch.getMutations();
         int firstMutationIndex = mutations.size();
         int startIndex = 0;
@@ -154,22 +149,6 @@ public final class DocumentApplier implements EntryApplier {
             }
             startIndex = endIndex;
         }
-    }
-
-    /**
-     * Writes a document that has one part and no stored value. The store may get those values before its position: the owner
-     * refuses reads until then, and {@link #applyRestoration} writes the same values again after a crash.
-     */
-    private static boolean tryRestoreWholeDocument(
-            int shard, LogRecord.Restoration part, KeyValueReader store, WriteBatch batch) {
-        var keys = new DocumentKeys(shard, part.documentId());
-        if (!part.last()
-                || store.get(keys.createMetadataKey()) != null
-                || store.get(keys.createRestoringKey()) != null) {
-            return false;
-        }
-        part.values().forEach(value -> batch.putIndependent(keys.addPrefix(value.key()), value.value()));
-        return true;
     }
 
     private static void applyRestoration(

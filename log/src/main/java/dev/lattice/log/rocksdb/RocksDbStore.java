@@ -33,7 +33,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
@@ -97,7 +96,6 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
             }
             Files.createDirectories(directory);
-            Files.deleteIfExists(TableIngestion.getTemporaryFile(directory));
             loadLibrary(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
             ManifestRepair.repairCurrentFile(directory);
             Options options = adjustOptions.apply(createOptions());
@@ -221,7 +219,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     public void write(WriteBatch batch, boolean sync) {
         try (var nativeBatch = new org.rocksdb.WriteBatch()) {
             LostRanges remainingRanges = lostRanges.applyBatch(batch);
-            for (WriteBatch.Mutation mutation : new TableIngestion(database, options, directory).ingestValues(batch)) {
+            for (WriteBatch.Mutation mutation : batch.getMutations()) {
                 if (mutation instanceof WriteBatch.Put put) {
                     nativeBatch.put(put.key(), put.value());
                 } else if (mutation instanceof WriteBatch.Delete delete) {

@@ -9,7 +9,7 @@ public final class WriteBatch {
     public sealed interface Mutation {}
 
     /** Sets the value of a key. */
-    public record Put(byte[] key, byte[] value, boolean isIndependent) implements Mutation {}
+    public record Put(byte[] key, byte[] value) implements Mutation {}
 
     /** Removes a key. */
     public record Delete(byte[] key) implements Mutation {}
@@ -21,16 +21,7 @@ public final class WriteBatch {
     private final List<LostRanges.Range> lostRanges = new ArrayList<>();
 
     public WriteBatch put(byte[] key, byte[] value) {
-        mutations.add(new Put(key, value, false));
-        return this;
-    }
-
-    /**
-     * Like {@link #put}, for a key that no other mutation of the batch affects. The batch's independent values may become
-     * visible and durable together before the rest of it, and before earlier batches that affect none of their keys.
-     */
-    public WriteBatch putIndependent(byte[] key, byte[] value) {
-        mutations.add(new Put(key, value, true));
+        mutations.add(new Put(key, value));
         return this;
     }
 
