@@ -4,6 +4,7 @@ import dev.lattice.archive.cluster.ClusterAccess;
 import dev.lattice.archive.cluster.RequestFailedException;
 import dev.lattice.archive.cluster.RetryableException;
 import dev.lattice.archive.cluster.SequencerConnection;
+import dev.lattice.archive.cluster.ShardTask;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.codec.ByteReader;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Commits documents through their owners' logs, many to a request, for one thread. */
 final class DocumentWriter implements AutoCloseable {
@@ -102,16 +104,27 @@ final class DocumentWriter implements AutoCloseable {
 
     private void commitBatch(int shard) throws IOException, InterruptedException {
         Batch batch = Objects.requireNonNull(batchesByShard.remove(shard));
-        cluster.retryTask(unused -> sendParts(shard, batch.partsById)).processShard(shard);
+        var isRetry = new AtomicBoolean();
+        ShardTask<Boolean> sendBatch = unused -> {
+            // An owner with a full backlog would receive the whole batch in vain, so a retry first offers one part.
+            if (isRetry.getAndSet(true) && batch.partsById.size() > 1) {
+                sendParts(shard, batch.partsById, 1);
+            }
+            sendParts(shard, batch.partsById, batch.partsById.size());
+            return true;
+        };
+        cluster.retryTask(sendBatch).processShard(shard);
     }
 
-    /** Removes the parts that need no further attempt, and throws a {@link RetryableException} if any remain. */
-    private boolean sendParts(int shard, Map<String, AdminRequest.RestorePart> partsById) throws InterruptedException {
+    /** Sends the first parts, removes those that need no further attempt, and throws a {@link RetryableException} for any other. */
+    private void sendParts(int shard, Map<String, AdminRequest.RestorePart> partsById, int partCount)
+            throws InterruptedException {
         SequencerConnection owner = connections.computeIfAbsent(cluster.getOwner(shard), cluster::connectToNode);
         List<String> documentIds = List.copyOf(partsById.keySet());
         List<ByteReader> answers;
         try {
-            answers = owner.sendRequest(new AdminRequest.RestoreParts(List.copyOf(partsById.values())))
+            answers = owner.sendRequest(new AdminRequest.RestoreParts(
+                            List.copyOf(partsById.values()).subList(0, partCount)))
                     .readList(ByteReader::readDelimited);
         } catch (RetryableException failure) {
             close();
@@ -138,6 +151,5 @@ final class DocumentWriter implements AutoCloseable {
         if (retryReason != null) {
             throw new RetryableException(retryReason, Duration.ZERO, partsById.size() < documentIds.size());
         }
-        return true;
     }
 }
