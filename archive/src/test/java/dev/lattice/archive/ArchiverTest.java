@@ -24,6 +24,7 @@ import dev.lattice.store.StoredDocument;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -206,6 +207,12 @@ class ArchiverTest {
         fixture.runRounds(archiver, 2);
 
         assertThat(cluster.shardReadCount).isEqualTo(readCount + 1);
+        assertThat(ArchiveVerifier.verifySource(fixture.readCatalog(), fixture.tasks)
+                        .summary())
+                .endsWith("between %s and %s."
+                        .formatted(
+                                Instant.ofEpochMilli(completeMillis),
+                                cluster.instant().minus(ArchiveFixture.ROUND_INTERVAL)));
         assertThat(archiver.getStatus().completeMillis()).isEqualTo(cluster.millis());
         assertThat(fixture.restoreTexts(RestorePlan.LATEST).texts()).isEqualTo(cluster.getTexts());
     }

@@ -38,8 +38,11 @@ public final class ArchiveVerifier {
                 .mapToLong(catalog::findReplayStart)
                 .min()
                 .orElse(1);
-        SegmentScan.visitSegments(
-                catalog, tasks, firstSequence, sequence -> true, step -> problems.addAll(step.problems()));
+        var gaps = new GapFinder(catalog);
+        SegmentScan.visitSegments(catalog, tasks, firstSequence, sequence -> true, step -> {
+            problems.addAll(step.problems());
+            step.segments().forEach(gaps::addSegment);
+        });
         try (var plan = RestorePlan.createPlan(catalog, RestorePlan.LATEST, null, false, tasks)) {
             ShardReplay.Result replay = ShardReplay.Result.combine(tasks.processShards(
                     "Replaying",
@@ -49,8 +52,11 @@ public final class ArchiveVerifier {
             problems.addAll(replay.omissions());
             String summary = catalog.isBackup()
                     ? "The backup is as of " + plan.getCompleteTime() + "."
-                    : "The archive reaches from %s to %s."
-                            .formatted(RestorePlan.findEarliestTime(catalog).orElseThrow(), plan.getCompleteTime());
+                    : "The archive reaches from %s to %s.%s"
+                            .formatted(
+                                    RestorePlan.findEarliestTime(catalog).orElseThrow(),
+                                    plan.getCompleteTime(),
+                                    gaps.describeGaps());
             return new Result(replay.documentCount(), summary, List.copyOf(problems));
         } catch (IllegalArgumentException failure) {
             problems.addAll(String.valueOf(failure.getMessage()).lines().toList());

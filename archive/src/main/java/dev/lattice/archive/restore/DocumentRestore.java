@@ -6,6 +6,8 @@ import dev.lattice.archive.cluster.SequencerConnection;
 import dev.lattice.archive.cluster.ShardTask;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.RestoreRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.sequencer.admin.AdminRequest;
 import dev.lattice.store.DocumentHead;
@@ -37,7 +39,9 @@ public final class DocumentRestore {
             if (head.deleted()) {
                 throw createDeletedException(documentId);
             }
-            String targetId = isLost ? documentId : createCopyId(documentId, head.seq());
+            String targetId = isLost && reserveOriginalId(cluster, documentId, head)
+                    ? documentId
+                    : createCopyId(documentId, head.seq());
             // A token for all documents that is revoked for the original must not read the copy.
             ClusterRestore.restoreRevocations(
                     cluster,
@@ -73,6 +77,14 @@ public final class DocumentRestore {
         }
         suffix = "-" + UUID.nameUUIDFromBytes(documentId.getBytes(StandardCharsets.UTF_8)) + suffix;
         return documentId.substring(0, MAX_ID_LENGTH - suffix.length()) + suffix;
+    }
+
+    /** An interrupted restore leaves values under the ID, which only the same version may complete. */
+    private static boolean reserveOriginalId(ClusterAccess cluster, String documentId, DocumentHead head) {
+        var record = new RestoreRecord(head.nonce() + "/" + head.seq(), false);
+        return cluster.getAdmin()
+                .putRecordIfAbsent(MetadataTable.RESTORES, "document-" + documentId, record)
+                .equals(record);
     }
 
     private static boolean writeDocument(ClusterAccess cluster, String targetId, StoredDocument document)

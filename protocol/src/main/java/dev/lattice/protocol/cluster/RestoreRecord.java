@@ -5,6 +5,6 @@ package dev.lattice.protocol.cluster;
  * @param incomplete whether no run has reached the end of the backup yet
  */
 public record RestoreRecord(String backupId, boolean incomplete) {
-    /** The only key of {@link MetadataTable#RESTORES}. */
+    /** The key of a cluster's restore in {@link MetadataTable#RESTORES}. Other keys name single documents. */
     public static final String KEY = "restore";
 }
