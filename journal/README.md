@@ -31,6 +31,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [editor-assets](editor-assets.md) | Loading the editor during a rolling upgrade, and while its gateway is down |
 | [replica-ring](replica-ring.md) | How many peers a sequencer replicates with: commit latency against the spread of a failover |
 | [backup](backup.md) | Online backup, restore, replica verification and generations |
+| [archive](archive.md) | The continuous archive: two archivers without a lock, lag under faults, and what limits a restore |
 | [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
 | [degraded-nodes](degraded-nodes.md) | One outlier rule that takes the work from a slow node |
 | [site-faults](site-faults.md) | Slow, lossy, one-way and flapping links between sites; evictions that caused evictions |

@@ -6,7 +6,7 @@ A backup must hold every acknowledged edit without pausing editors. Replicas of 
 history chunks and snapshots where its own apply batches end, and under load no two are at the same log position. Named versions, freezes and
 deletion were being written at the same time, so the set of stored keys was not known.
 
-Only the chosen options were built. The others were rejected on paper, and have no figures.
+Only the chosen options were built. The others were rejected on paper, and have no figures. [archive.md](archive.md) has the later format and restore.
 
 ## Decisions
 
