@@ -92,7 +92,9 @@ export function buildBlocks(lines: readonly Line[]): Block[] {
   function readCell(group: Group, segmentIndex: number): StoredCell {
     const isNested = paths[group.endLine - 1]!.length > segmentIndex + SEGMENTS_PER_DEPTH;
     return {
-      ...group,
+      id: group.id,
+      firstLine: group.firstLine,
+      endLine: group.endLine,
       isEmpty: lines.slice(group.firstLine, group.endLine).every(({ runs }) => runs.length === 0),
       attributes: isNested ? {} : lines[group.endLine - 1]!.attributes,
     };

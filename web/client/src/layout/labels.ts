@@ -4,14 +4,29 @@ import { LEVEL_COUNT, type ListDefinition, type ListLevel, parseList } from "./l
 import { formatCount } from "./number-formats.js";
 
 const UNUSED = -1;
-const PLACEHOLDER = /%([1-9])/g;
-const PLACEHOLDER_OR_WORD = /%([1-9])|\p{L}+\.?[ \u00a0]*/gu;
+const PLACEHOLDER = /%([1-9])/;
+const WORD = /\p{L}+\.?[ \u00a0]*/gu;
 
 /** For lines without `list`. No valid value has its empty ID. */
 const DEFAULT_LIST =
   "|decimal,1,,%1|decimal,1,,%1.%2|lowerAlphabetic,1,,(%3)|lowerRoman,1,,(%4)|upperAlphabetic,1,,(%5)" +
   "|upperRoman,1,,(%6)|decimal,1,,(%7)|lowerAlphabetic,1,,(%8)|lowerRoman,1,,(%9)";
 const DEFAULT_BULLETS = "*" + "|bullet,1,,•".repeat(LEVEL_COUNT);
+
+/** A level's pattern, as literal text and the indexes of the levels whose counts it shows. */
+type PatternParts = readonly (string | number)[];
+
+/** An editor formats every label after each Enter, for which matching the pattern each time is too slow. */
+const partsByLevel = new WeakMap<ListLevel, PatternParts>();
+
+function getPatternParts(level: ListLevel): PatternParts {
+  let parts = partsByLevel.get(level);
+  if (parts === undefined) {
+    parts = level.pattern.split(PLACEHOLDER).map((part, index) => (index % 2 === 0 ? part : Number(part) - 1));
+    partsByLevel.set(level, parts);
+  }
+  return parts;
+}
 
 /** The number or bullet before a line. */
 export class Label {
@@ -60,8 +75,9 @@ export class Label {
     do {
       const part = this.#formatLevel(level, isNumeric).replace(/^[ \u00a0]+|[ \u00a0]+$/g, "");
       text = (/^[\p{L}\p{N}]/u.test(text) ? part : trimPeriods(part)) + text;
-      const shownLevels = [...this.#list.levels[level]!.pattern.matchAll(PLACEHOLDER)].map(([, digit]) => +digit! - 1);
-      level = Math.min(level, ...shownLevels) - 1;
+      for (const shown of getPatternParts(this.#list.levels[level]!))
+        if (typeof shown === "number" && shown < level) level = shown;
+      level--;
     } while (level >= firstLevel);
     return text;
   }
@@ -76,13 +92,16 @@ export class Label {
   #formatLevel(level: number, isNumeric: boolean): string {
     const { pattern, flags, format } = this.#list.levels[level]!;
     if (format === "bullet") return level === this.#counts.length - 1 ? pattern : "";
-    const text = pattern.replace(isNumeric ? PLACEHOLDER_OR_WORD : PLACEHOLDER, (_, digit: string | undefined) => {
-      const sourceLevel = Number(digit) - 1;
-      if (digit === undefined || sourceLevel > level) return "";
-      const source = this.#list.levels[sourceLevel]!;
-      const isLegal = flags.includes("L") && source.format !== "decimalZero" && source.format !== "none";
-      return formatCount(this.#counts[sourceLevel]!, isLegal || source.flags.includes("D") ? "decimal" : source.format);
-    });
+    let text = "";
+    for (const part of getPatternParts(this.#list.levels[level]!)) {
+      if (typeof part === "string") {
+        text += isNumeric ? part.replace(WORD, "") : part;
+      } else if (part <= level) {
+        const source = this.#list.levels[part]!;
+        const isLegal = flags.includes("L") && source.format !== "decimalZero" && source.format !== "none";
+        text += formatCount(this.#counts[part]!, isLegal || source.flags.includes("D") ? "decimal" : source.format);
+      }
+    }
     return flags.includes("C") ? text.toUpperCase() : text;
   }
 }

@@ -17,6 +17,20 @@ interface Bookmark {
   readonly isOnText: boolean;
 }
 
+/** An editor passes the same lines to each new layout. */
+const bookmarksByLine = new WeakMap<Line, readonly (readonly [id: string, isOnText: boolean])[]>();
+
+function listBookmarks(line: Line) {
+  let bookmarks = bookmarksByLine.get(line);
+  if (bookmarks === undefined) {
+    bookmarks = [...line.runs, line].flatMap((part) =>
+      getBookmarkIds(part.attributes).map((id) => [id, part !== line] as const),
+    );
+    bookmarksByLine.set(line, bookmarks);
+  }
+  return bookmarks;
+}
+
 /**
  * What a content displays beyond its characters: labels, tables, cross-references and the numbers of notes. Each part is
  * computed on first use, in time linear in the number of lines and runs. `lines` must not change.
@@ -106,16 +120,11 @@ export class Layout {
   #getBookmarks(): Map<string, Bookmark> {
     if (this.#bookmarks) return this.#bookmarks;
     const bookmarks = new Map<string, Bookmark>();
-    const addBookmarks = (attributes: Attributes | undefined, lineIndex: number, isOnText: boolean) => {
-      for (const id of getBookmarkIds(attributes)) {
+    visitLines(this.blocks, (lineIndex) => {
+      for (const [id, isOnText] of listBookmarks(this.lines[lineIndex]!)) {
         const existing = bookmarks.get(id);
         if (!existing || (isOnText && !existing.isOnText)) bookmarks.set(id, { lineIndex, isOnText });
       }
-    };
-    visitLines(this.blocks, (index) => {
-      const { runs, attributes } = this.lines[index]!;
-      for (const run of runs) if (run.attributes) addBookmarks(run.attributes, index, true);
-      addBookmarks(attributes, index, false);
     });
     return (this.#bookmarks = bookmarks);
   }

@@ -33,7 +33,7 @@ export function getNoteId(attributes: Attributes | undefined): string | undefine
 export const BOOKMARK_PREFIX = "bookmark:";
 
 export function getBookmarkIds(attributes: Attributes | undefined): string[] {
-  return Object.keys(attributes ?? {})
-    .filter((key) => key.startsWith(BOOKMARK_PREFIX))
-    .map((key) => key.slice(BOOKMARK_PREFIX.length));
+  const ids: string[] = [];
+  for (const key in attributes) if (key.startsWith(BOOKMARK_PREFIX)) ids.push(key.slice(BOOKMARK_PREFIX.length));
+  return ids;
 }

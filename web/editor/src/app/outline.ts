@@ -100,6 +100,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
     for (const { mapping } of transactions) {
       for (const [button, position] of positionsByButton) positionsByButton.set(button, mapping.map(position));
     }
+    list.toggleAttribute("data-all-selected", view.dom.hasAttribute("data-all-selected"));
     scheduleUpdate();
   });
   updateList();

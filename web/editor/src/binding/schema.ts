@@ -1,5 +1,5 @@
 import { type Attributes, getAttributeScope, isValidAttribute, OBJECT_CHARACTER } from "@lattice-docs/client";
-import { type DOMOutputSpec, type Fragment, type Mark, type MarkSpec, type Node, Schema } from "prosemirror-model";
+import { type DOMOutputSpec, type Fragment, Mark, type MarkSpec, type Node, Schema } from "prosemirror-model";
 import { filterAttributes, OBJECT_SELECTOR, readObject, renderObject } from "./objects.js";
 import { getTextDirection } from "./text-direction.js";
 
@@ -96,7 +96,8 @@ function isDarkColor(color: string): boolean {
 const CONTAINER_TAGS = ["table", "tr", "td"] as const;
 
 function renderContainer({ attrs }: Mark): DOMOutputSpec {
-  const { tag, path } = attrs as { tag: string; path: string };
+  const path = attrs.path as string;
+  const tag = CONTAINER_TAGS[(path.split("/").length - 1) % CONTAINER_TAGS.length]!;
   if (tag !== "table") return [tag, { "data-path": path }, 0];
   // `content-visibility` has no effect on a table itself.
   return ["div", { class: "lattice-table", "data-path": path }, ["table", ["colgroup"], ["tbody", 0]]];
@@ -164,7 +165,7 @@ export const schema = new Schema({
     },
   },
   marks: {
-    container: { attrs: { tag: {}, path: {} }, excludes: "", toDOM: renderContainer },
+    container: { attrs: { path: {} }, excludes: "", toDOM: renderContainer },
     anchor: defineAttributeMark(false),
     attribute: defineAttributeMark(true),
     link: {
@@ -216,17 +217,23 @@ export const schema = new Schema({
   },
 });
 
+/** ProseMirror compares each line's marks in every update, and identical ones fastest. Any subset of them suffices. */
+const containerMarksByPath = new Map<string, readonly Mark[]>();
+const MAX_CACHED_PATH_COUNT = 100_000;
+
 /** Returns the marks of the tables, rows and cells along `path`, from the outermost. */
-export function createContainerMarks(path: string | undefined): Mark[] {
-  return (path?.split("/") ?? []).map((_, index, segments) =>
-    schema.marks.container.create({
-      tag: CONTAINER_TAGS[index % CONTAINER_TAGS.length],
-      path: segments.slice(0, index + 1).join("/"),
-    }),
-  );
+export function getContainerMarks(path = ""): readonly Mark[] {
+  if (path === "") return Mark.none;
+  let marks = containerMarksByPath.get(path);
+  if (marks === undefined) {
+    if (containerMarksByPath.size === MAX_CACHED_PATH_COUNT) containerMarksByPath.clear();
+    marks = [...getContainerMarks(path.replace(/\/?[^/]+$/, "")), schema.marks.container.create({ path })];
+    containerMarksByPath.set(path, marks);
+  }
+  return marks;
 }
 
 /** Every line is created here or copied, so that its marks agree with its `cell`. */
 export function createLine(format = DEFAULT_LINE_FORMAT, content?: Fragment | readonly Node[]): Node {
-  return schema.nodes.line.create(format, content, createContainerMarks(format.extra.cell as string | undefined));
+  return schema.nodes.line.create(format, content, getContainerMarks(format.extra.cell as string | undefined));
 }

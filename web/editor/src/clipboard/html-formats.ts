@@ -68,11 +68,17 @@ export function readInlineAttributes(element: Element, style: Style, inherited: 
   return Object.fromEntries(Object.entries(attributes).filter(([, value]) => value));
 }
 
-/** A browser writes the page's own background around what it copies, as `rgb()`. That is no highlight. */
+/**
+ * Some backgrounds are no highlight. A browser writes the page's own around what it copies, as `rgb()`, and LibreOffice
+ * shades its fields with #c0c0c0.
+ */
 function readHighlight(element: Element, style: Style): string | undefined {
-  const text = element.getAttribute("data-highlight") ?? style.get("background-color") ?? style.get("background") ?? "";
-  const color = HIGHLIGHT_COLORS.get(style.get("mso-highlight") ?? text) ?? text;
-  return color !== "#ffffff" && isValidAttribute("highlight", color) ? color : undefined;
+  const background = style.get("background-color") ?? style.get("background") ?? "";
+  const color =
+    element.getAttribute("data-highlight") ??
+    HIGHLIGHT_COLORS.get(style.get("mso-highlight") ?? background) ??
+    (background === "#ffffff" || background === "#c0c0c0" ? null : background);
+  return isValidAttribute("highlight", color) ? color! : undefined;
 }
 
 /** Returns how far `element` is above the baseline. Exponents and the marks of notes are also written this way. */

@@ -302,7 +302,7 @@ class HtmlConverter {
     const grid = depth < MAX_TABLE_DEPTH ? readTableGrid(table, this.#readStyle, isKept) : null;
     if (grid === null) this.#conversions.add(WIDE_TABLES);
     // Other applications use a table of one column as a frame around paragraphs.
-    if (grid === null || (grid.columnWidths.length < 2 && !table.parentElement!.matches(".lattice-table"))) {
+    if (grid === null || (grid.columnWidths.length < 2 && !table.closest(".lattice-table, [data-whole-lines]"))) {
       this.#visitBlock(table, style, outer, context);
       return;
     }

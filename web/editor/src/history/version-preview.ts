@@ -44,7 +44,7 @@ export class VersionPreview {
       createElement("label", {}, "Compare with ", baseSelect),
       ...buttons,
     );
-    this.element.hidden = false;
+    this.#setHidden(false);
     loadSelection();
     readVersions(this.#history, { before: version.seq }).then(
       (earlierVersions) => {
@@ -62,8 +62,14 @@ export class VersionPreview {
   }
 
   hide(): void {
-    this.element.hidden = true;
+    this.#setHidden(true);
     this.#clearPage();
+  }
+
+  /** With `:has()` on an ancestor of the text instead of this class, each keystroke would restyle the page. */
+  #setHidden(isHidden: boolean): void {
+    this.element.hidden = isHidden;
+    document.body.classList.toggle("shows-preview", !isHidden);
   }
 
   #clearPage(): number {

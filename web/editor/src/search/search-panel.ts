@@ -28,6 +28,7 @@ function createIconButton(label: string, icon: icons.IconNode, onclick: () => vo
 export class SearchPanel {
   readonly element: HTMLElement;
   readonly #view: EditorView;
+  readonly #isTextDisplayed: () => boolean;
   readonly #findField = createTextField("Find");
   readonly #replaceField = createTextField("Replace with");
   readonly #caseBox = createElement("input", { type: "checkbox" });
@@ -42,6 +43,7 @@ export class SearchPanel {
   /** @param isTextDisplayed false while the browser's own search should have the keys */
   constructor(binding: EditorBinding, isTextDisplayed: () => boolean) {
     this.#view = binding.view;
+    this.#isTextDisplayed = isTextDisplayed;
     this.#replaceControls = createElement(
       "div",
       {},
@@ -71,7 +73,7 @@ export class SearchPanel {
       // The next typed letter would otherwise replace the match in the text.
       box.addEventListener("click", ({ detail }) => detail > 0 && this.#findField.focus());
     }
-    this.#bindKeys(isTextDisplayed);
+    this.#bindKeys();
     binding.onUpdate(() => this.#update());
     watchViewport(this.#view, () => this.#paintMatches());
   }
@@ -83,6 +85,7 @@ export class SearchPanel {
     const isNewQuery = /^[^\u2028\ufffc]+$/.test(text) && text.length <= MAX_INITIAL_QUERY_LENGTH;
     if (isNewQuery && this.#findCurrentMatch() === undefined) this.#findField.value = text;
     this.element.hidden = false;
+    this.#view.dom.parentElement!.classList.add("is-searching");
     this.#startSearch();
     const canReplace = this.#view.editable && this.#findField.value !== "";
     const field = focusesReplacement && canReplace ? this.#replaceField : this.#findField;
@@ -90,7 +93,7 @@ export class SearchPanel {
     field.select();
   }
 
-  #bindKeys(isTextDisplayed: () => boolean): void {
+  #bindKeys(): void {
     const bindKeys = (target: GlobalEventHandlers, isAvailable: () => boolean, actions: Record<string, () => void>) => {
       const commands = Object.entries(actions).map(
         ([key, run]) => [key, () => isAvailable() && (run(), true)] as const,
@@ -100,7 +103,7 @@ export class SearchPanel {
         if (!event.isComposing && handleKey(this.#view, event)) event.preventDefault();
       });
     };
-    const canOpen = () => isTextDisplayed() && document.querySelector("dialog") === null;
+    const canOpen = () => this.#isTextDisplayed() && document.querySelector("dialog") === null;
     const isOpen = () => this.#search !== null && canOpen();
     const [selectNext, selectPrevious] = [() => this.#selectAdjacentMatch(1), () => this.#selectAdjacentMatch(-1)];
     bindKeys(document, canOpen, {
@@ -118,6 +121,7 @@ export class SearchPanel {
   #close(): void {
     this.#search = null;
     this.element.hidden = true;
+    this.#view.dom.parentElement!.classList.remove("is-searching");
     CSS.highlights.clear();
     this.#view.focus();
   }
@@ -163,10 +167,10 @@ export class SearchPanel {
     if (match) revealSelection(this.#view);
   }
 
-  /** Returns false if the view is read-only, or the edit was refused. */
+  /** Returns false if the view is read-only or hidden, or the edit was refused. */
   #replaceMatches(matches: readonly TextRange[]): boolean {
     const view = this.#view;
-    if (!view.editable) return false;
+    if (!view.editable || !this.#isTextDisplayed()) return false;
     const transaction = replaceMatches(view.state, matches, normalizeText(this.#replaceField.value));
     view.dispatch(transaction);
     return !transaction.docChanged || view.state.doc !== transaction.before;
@@ -202,7 +206,9 @@ export class SearchPanel {
     if (this.#replacedCount !== null && matches.length === 0) return `Replaced ${formatCount(this.#replacedCount)}`;
     if (matches.length === 0) return "No matches";
     const index = matches.findIndex((match) => this.#isSelected(match));
-    return index < 0 ? formatCount(matches.length) : `${index + 1} of ${matches.length.toLocaleString("en")}`;
+    return index < 0
+      ? formatCount(matches.length)
+      : `${(index + 1).toLocaleString("en")} of ${matches.length.toLocaleString("en")}`;
   }
 
   #paintMatches(): void {

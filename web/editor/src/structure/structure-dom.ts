@@ -1,11 +1,22 @@
 // Writes what depends on other lines into rendered lines: in the view, in a redline and in the clipboard alike.
-import { type Label, type Layout, MISSING_REFERENCE_TEXT, type Table } from "@lattice-docs/client";
+import { type Label, type Layout, type Line, MISSING_REFERENCE_TEXT, type Table } from "@lattice-docs/client";
 import { DOMSerializer, type Node } from "prosemirror-model";
 import { LINE_SELECTOR, schema } from "../binding/schema.js";
 import { type CellLocation, listTables, type Structure } from "./structure.js";
 
-export function listLineElements(root: ParentNode): HTMLElement[] {
-  return Array.from(root.querySelectorAll<HTMLElement>(LINE_SELECTOR));
+const LINE_TAGS = new Set(LINE_SELECTOR.split(", "));
+
+/** Reading the labels back from the elements would cost more than all the rest. */
+const writtenLabels = new WeakMap<Element, { name: string; text: string | undefined; isBold: boolean }>();
+const writtenObjectLabels = new WeakMap<Element, string | null>();
+
+/** Appends the elements of the lines in `parent` to `lines`. A selector would also visit their content. */
+export function listLineElements(parent: Element, lines: HTMLElement[] = []): HTMLElement[] {
+  for (let child = parent.firstElementChild; child; child = child.nextElementSibling) {
+    if (LINE_TAGS.has(child.localName)) lines.push(child as HTMLElement);
+    else listLineElements(child, lines);
+  }
+  return lines;
 }
 
 /** Any write would restyle the element. */
@@ -21,11 +32,52 @@ function findContainer(line: Element, path: string): HTMLElement {
   return element;
 }
 
-/** Sets the spans and widths of the tables in `root`, and hides the cells and lines that `structure` does not display. */
-export function presentBlocks(root: ParentNode, lineElements: readonly HTMLElement[], structure: Structure): void {
+/**
+ * Sets the spans and widths of the tables, and hides the cells and notes that `structure` does not display.
+ *
+ * @param presentedLines for the element of each outermost table, the lines that it was last presented for
+ */
+export function presentBlocks(
+  lineElements: readonly HTMLElement[],
+  structure: Structure,
+  presentedLines = new WeakMap<Element, readonly Line[]>(),
+): void {
+  const { lines, blocks } = structure.layout;
+  const tablesByLine = new Map(
+    blocks.filter((block) => typeof block !== "number").map((table) => [table.firstLine, table]),
+  );
+  for (let start = 0; start < lines.length; start++) {
+    const { cell, note } = lines[start]!.attributes;
+    if (note !== undefined) presentNoteLine(lineElements[start]!, start, structure);
+    if (cell === undefined) continue;
+    const path = (cell as string).slice(0, (cell as string).indexOf("/"));
+    const isInTable = (line?: Line) => (line?.attributes.cell as string | undefined)?.startsWith(`${path}/`);
+    let end = start + 1;
+    while (isInTable(lines[end])) end++;
+    const element = findContainer(lineElements[start]!, path);
+    const previous = presentedLines.get(element);
+    if (previous?.length !== end - start || previous.some((line, offset) => line !== lines[start + offset])) {
+      const table = tablesByLine.get(start);
+      // The lines of a table that exceeds the layout's limits are displayed, although it is no block.
+      if (table !== undefined || !structure.isDisplayed(start)) presentTable(element, table, lineElements);
+      presentedLines.set(element, lines.slice(start, end));
+    }
+    start = end - 1;
+  }
+}
+
+function presentNoteLine(element: Element, lineIndex: number, structure: Structure): void {
   const { layout } = structure;
+  const { note } = layout.lines[lineIndex]!.attributes;
+  const isFirst = note !== layout.lines[lineIndex - 1]?.attributes.note;
+  updateAttribute(element, "data-note-label", isFirst ? layout.getNoteLabel(note as string) : "");
+  updateAttribute(element, "hidden", structure.isDisplayed(lineIndex) ? null : "");
+}
+
+/** @param outerTable undefined if all of it is removed */
+function presentTable(root: Element, outerTable: Table | undefined, lineElements: readonly HTMLElement[]): void {
   const displayed = new Set<Element>();
-  for (const table of listTables(layout.blocks)) {
+  for (const table of listTables(outerTable ? [outerTable] : [])) {
     const tableElement = findContainer(lineElements[table.firstLine]!, table.path);
     displayed.add(tableElement);
     presentColumns(tableElement.querySelector("colgroup")!, table);
@@ -40,22 +92,8 @@ export function presentBlocks(root: ParentNode, lineElements: readonly HTMLEleme
       }
     }
   }
-  // A table that exceeds the layout's limits is in no list of tables, and its lines are displayed.
-  const plainLines = layout.blocks.filter((block) => typeof block === "number" && layout.lines[block]!.attributes.cell);
-  for (const lineIndex of plainLines as number[])
-    for (let parent = lineElements[lineIndex]!.parentElement; parent; parent = parent.parentElement)
-      displayed.add(parent);
-  for (const element of root.querySelectorAll("[data-path]"))
+  for (const element of [root, ...root.querySelectorAll("[data-path]")])
     updateAttribute(element, "hidden", displayed.has(element) ? null : "");
-  let previousNoteId: unknown;
-  layout.lines.forEach(({ attributes: { note } }, lineIndex) => {
-    if (note !== undefined) {
-      const label = note === previousNoteId ? "" : layout.getNoteLabel(note as string);
-      updateAttribute(lineElements[lineIndex]!, "data-note-label", label);
-      updateAttribute(lineElements[lineIndex]!, "hidden", structure.isDisplayed(lineIndex) ? null : "");
-    }
-    previousNoteId = note;
-  });
 }
 
 function presentColumns(group: HTMLElement, { columnWidths }: Table): void {
@@ -74,13 +112,15 @@ function presentColumns(group: HTMLElement, { columnWidths }: Table): void {
 
 /** Returns the cells that have no displayed line, as one that two users' new row and new column share. */
 export function listFillers(layout: Layout): CellLocation[] {
-  return listTables(layout.blocks).flatMap((table) =>
-    table.rows.flatMap(({ cells }, rowIndex) =>
-      cells.flatMap((cell, columnIndex) =>
-        cell.isCovered || cell.blocks.length > 0 ? [] : { table, cell, rowIndex, columnIndex },
-      ),
-    ),
-  );
+  const fillers: CellLocation[] = [];
+  for (const table of listTables(layout.blocks)) {
+    table.rows.forEach(({ cells }, rowIndex) =>
+      cells.forEach((cell, columnIndex) => {
+        if (!cell.isCovered && cell.blocks.length === 0) fillers.push({ table, cell, rowIndex, columnIndex });
+      }),
+    );
+  }
+  return fillers;
 }
 
 export function createFillerElement({ cell: { rowSpan, columnSpan } }: CellLocation): HTMLElement {
@@ -106,7 +146,7 @@ export function appendLines(
     }
     parents.at(-1)!.append(lineElements[lineIndex]!);
   });
-  presentBlocks(root, lineElements, structure);
+  presentBlocks(lineElements, structure);
   for (const filler of listFillers(structure.layout)) {
     const { table, rowIndex, cell } = filler;
     const row = table.rows[rowIndex]!;
@@ -118,15 +158,25 @@ export function appendLines(
 
 /** @param label null if the target is gone */
 export function presentObjectLabel(element: Element, label: string | null): void {
+  const written = writtenObjectLabels.get(element);
+  if (written === label) return;
+  writtenObjectLabels.set(element, label);
   const text = label ?? MISSING_REFERENCE_TEXT;
-  if (element.textContent !== text) element.textContent = text;
-  updateAttribute(element, "data-missing", label === null ? "" : null);
+  // A new text node would be a mutation of the tree, which costs more.
+  if (element.firstChild) element.firstChild.nodeValue = text;
+  else element.textContent = text;
+  if (label === null || written === null) element.toggleAttribute("data-missing", label === null);
 }
 
 /** Sets the attributes from which the style sheet displays a line's number or bullet. */
 export function presentLineLabel(element: Element, label: Label | null): void {
-  const text = label?.text ?? null;
-  updateAttribute(element, "data-number", label?.isBullet ? null : text);
-  updateAttribute(element, "data-bullet", label?.isBullet ? text : null);
-  updateAttribute(element, "data-bold-label", label?.isBold ? "" : null);
+  const written = writtenLabels.get(element);
+  if (label === null && written === undefined) return;
+  const name = label?.isBullet ? "data-bullet" : "data-number";
+  const [text, isBold] = [label?.text, label?.isBold ?? false];
+  if (written?.name === name && written.text === text && written.isBold === isBold) return;
+  if (written !== undefined && (written.name !== name || text === undefined)) element.removeAttribute(written.name);
+  if (text !== undefined) element.setAttribute(name, text);
+  if (isBold !== (written?.isBold ?? false)) element.toggleAttribute("data-bold-label", isBold);
+  writtenLabels.set(element, { name, text, isBold });
 }

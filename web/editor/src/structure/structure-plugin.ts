@@ -1,4 +1,4 @@
-import { fillCell } from "@lattice-docs/client";
+import { fillCell, type Line } from "@lattice-docs/client";
 import { DOMSerializer, type Node } from "prosemirror-model";
 import { type EditorState, Plugin, PluginKey, type PluginView } from "prosemirror-state";
 import { Decoration, DecorationSet, type EditorView, type MarkViewConstructor } from "prosemirror-view";
@@ -6,7 +6,7 @@ import { applyDelta } from "../binding/delta-step.js";
 import { findLinePosition } from "../binding/line-search.js";
 import { countDrawnNode, getDrawnNodeCount } from "../binding/line-view-plugin.js";
 import { OBJECT_SELECTOR } from "../binding/objects.js";
-import { createContainerMarks } from "../binding/schema.js";
+import { getContainerMarks } from "../binding/schema.js";
 import { findCaretLine, selectLine } from "./caret.js";
 import {
   createFillerElement,
@@ -22,6 +22,15 @@ interface StructureState {
   readonly fillers: DecorationSet;
 }
 
+interface Presentation {
+  readonly structure: Structure;
+  readonly drawnNodeCount: number;
+  readonly lineElements: readonly HTMLElement[];
+}
+
+const presentations = new WeakMap<EditorView, Presentation>();
+/** See `presentBlocks`. Any new element of a table invalidates it. */
+const presentedTables = new WeakMap<EditorView, WeakMap<Element, readonly Line[]>>();
 const structureKey = new PluginKey<StructureState>("structure");
 
 /** Returns the structure that `state` displays. It includes the caret's line, so that typing is never invisible. */
@@ -53,7 +62,7 @@ function createFillerDecoration(doc: Node, filler: CellLocation): Decoration {
   };
   return Decoration.widget(findLinePosition(doc, endLine), createElement, {
     key: [path, rowSpan, columnSpan].join(),
-    marks: createContainerMarks(path).slice(0, -1),
+    marks: getContainerMarks(path).slice(0, -1),
     // The fillers between two lines may be in two rows.
     side: filler.rowIndex * filler.table.columnIds.length + filler.columnIndex,
     stopEvent: () => true,
@@ -73,6 +82,7 @@ function enterFiller(view: EditorView, path: string): void {
 /** Renders a table, row or cell as the schema does, but does not take its spans and widths for user input. */
 const createContainerView: MarkViewConstructor = (mark, view) => {
   countDrawnNode(view);
+  presentedTables.delete(view);
   const { dom, contentDOM } = DOMSerializer.renderSpec(document, mark.type.spec.toDOM!(mark, false));
   return {
     dom,
@@ -82,28 +92,27 @@ const createContainerView: MarkViewConstructor = (mark, view) => {
   };
 };
 
-/** Returns a plugin view that calls `present` whenever the structure has changed, or ProseMirror has drawn an element. */
-export function watchStructure(view: EditorView, present: (structure: Structure) => void): PluginView {
-  let presented: Structure | undefined;
-  let drawnNodeCount = -1;
+/** Calls `present` after each update of `view` that has changed the structure or drawn an element, and once at first. */
+export function watchStructure(view: EditorView, present: (presentation: Presentation) => void): PluginView {
+  let presented: Presentation | undefined;
   const update = () => {
-    const structure = getDisplayedStructure(view.state);
-    if (structure === presented && drawnNodeCount === getDrawnNodeCount(view)) return;
-    [presented, drawnNodeCount] = [structure, getDrawnNodeCount(view)];
-    present(structure);
+    const [structure, drawnNodeCount] = [getDisplayedStructure(view.state), getDrawnNodeCount(view)];
+    let current = presentations.get(view);
+    if (current?.structure !== structure || current.drawnNodeCount !== drawnNodeCount)
+      presentations.set(view, (current = { structure, drawnNodeCount, lineElements: listLineElements(view.dom) }));
+    if (current !== presented) present((presented = current));
   };
   update();
   return { update };
 }
 
-function presentStructure(view: EditorView, structure: Structure): void {
-  const { layout, objectLabels } = structure;
-  const hasContainers = layout.lines.some(({ attributes }) => (attributes.cell ?? attributes.note) !== undefined);
-  if (hasContainers) presentBlocks(view.dom, listLineElements(view.dom), structure);
+function presentStructure(view: EditorView, { structure, lineElements }: Presentation): void {
+  if (!presentedTables.has(view)) presentedTables.set(view, new WeakMap());
+  presentBlocks(lineElements, structure, presentedTables.get(view));
+  const { objectLabels } = structure;
   if (objectLabels.length === 0) return;
-  view.dom.querySelectorAll(OBJECT_SELECTOR).forEach((element, index) => {
-    if (objectLabels[index] !== undefined) presentObjectLabel(element, objectLabels[index]);
-  });
+  const objectElements = view.dom.querySelectorAll(OBJECT_SELECTOR);
+  objectLabels.forEach((label, index) => label !== undefined && presentObjectLabel(objectElements[index]!, label));
 }
 
 /** Displays tables, notes and cross-references. Typing within a line costs it one comparison of each line's identity. */
@@ -123,6 +132,6 @@ export function createStructurePlugin(): Plugin {
       markViews: { container: createContainerView },
       decorations: (state) => structureKey.getState(state)?.fillers,
     },
-    view: (view) => watchStructure(view, (structure) => presentStructure(view, structure)),
+    view: (view) => watchStructure(view, (presentation) => presentStructure(view, presentation)),
   });
 }

@@ -139,12 +139,12 @@ export function locateCells(blocks: readonly Block[], lineIndex: number): CellLo
   return [];
 }
 
-/** Returns every table in `blocks`, each before those that it contains. */
-export function listTables(blocks: readonly Block[]): Table[] {
-  return blocks
-    .filter((block) => typeof block !== "number")
-    .flatMap((table) => [
-      table,
-      ...table.rows.flatMap(({ cells }) => cells.flatMap((cell) => listTables(cell.blocks))),
-    ]);
+/** Appends every table in `blocks` to `tables`, each before those that it contains. */
+export function listTables(blocks: readonly Block[], tables: Table[] = []): Table[] {
+  for (const block of blocks) {
+    if (typeof block === "number") continue;
+    tables.push(block);
+    for (const { cells } of block.rows) for (const cell of cells) listTables(cell.blocks, tables);
+  }
+  return tables;
 }

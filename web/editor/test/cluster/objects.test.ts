@@ -110,15 +110,18 @@ test("a cut and a paste keep every attribute", async ({ scenario }) => {
   expect(await editor.getClauseNumbers()).toEqual([null, "(A)", "(B)"]);
 });
 
-test("a paste from Word keeps highlights, page breaks and embedded images", async ({ scenario }) => {
+test("a paste keeps highlights, page breaks and embedded images, but not the shading of a field", async ({
+  scenario,
+}) => {
   const { editor } = await scenario.start("\n");
 
   await editor.paste({
     "text/html":
       "<p class=MsoNormal><span style='background:yellow;mso-highlight:yellow'>a</span>" +
+      "<span style='background: #c0c0c0'>b</span>" +
       `<br clear=all style='page-break-before:always'><img width=1 height=1 src="${IMAGE.image}"></p>`,
   });
 
-  const expected = new Delta().insert("a", { highlight: "#ffff00" }).insert("\ufffc", { break: "page" });
+  const expected = new Delta().insert("a", { highlight: "#ffff00" }).insert("b").insert("\ufffc", { break: "page" });
   await scenario.expectConvergence(editor, expected.insert("\ufffc", IMAGE).insert("\n"));
 });
