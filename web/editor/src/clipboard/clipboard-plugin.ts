@@ -34,7 +34,7 @@ import { pasteNoteBodies, numberClauses, renewPastedIds } from "./paste-preparat
 import { findLabels, joinWrappedLines } from "./plain-lines.js";
 import { isUnescapedText, normalizePlainText, restoreEdgeSpaces } from "./plain-text.js";
 import { describeRenumbering } from "./renumbering.js";
-import { insertTextAcrossLines, prepareComposition } from "./text-input.js";
+import { editCellText, insertTextAcrossLines, prepareComposition } from "./text-input.js";
 
 export interface ClipboardOptions {
   /** Called after each paste or drop, with a sentence for each thing that it omitted, converted or renumbered. */
@@ -292,7 +292,7 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
         cut: copyOrCut,
         paste: (view, event) => (pasteHandler.setEventData(event.clipboardData), pasteAfterComposition(view, event)),
         drop: (_view, event) => pasteHandler.setEventData(event.dataTransfer),
-        beforeinput: insertTextAcrossLines,
+        beforeinput: (view, event) => insertTextAcrossLines(view, event) || editCellText(view, event),
         compositionstart: prepareComposition,
       },
       transformCopied: (slice, { state }) => closeWholeLines(slice, state.selection),

@@ -1,4 +1,4 @@
-import { type Block, MISSING_REFERENCE_TEXT } from "@lattice-docs/client";
+import { type Attributes, type Block, MISSING_REFERENCE_TEXT } from "@lattice-docs/client";
 import { DOMSerializer, Fragment, type Node, type Slice } from "prosemirror-model";
 import type { Selection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
@@ -90,15 +90,18 @@ export function writeSelection(selection: Selection, data: DataTransfer): void {
   data.setData("text/plain", serializeText(slice, selection));
 }
 
+function formatObject(attributes: Attributes, label: string | null | undefined): string {
+  if (label === undefined) return attributes.break === undefined ? "" : SOFT_BREAK;
+  return attributes.ref === undefined ? `[${label}]` : (label ?? MISSING_REFERENCE_TEXT);
+}
+
 /** A table has a line per row, and a tab between two columns. */
 export function serializeText(slice: Slice, selection: Selection): string {
   const { nodes, structure, labels, getObjectLabel } = createCopy(selection);
   const formatLine = (index: number) => {
     const content = nodes[index]!.children.flatMap((node) => {
       if (node.type !== schema.nodes.object) return node;
-      const label = getObjectLabel(node, index);
-      const isMark = getObjectAttributes(node)!.ref === undefined;
-      const text = label === undefined ? "" : isMark ? `[${label}]` : (label ?? MISSING_REFERENCE_TEXT);
+      const text = formatObject(getObjectAttributes(node)!, getObjectLabel(node, index));
       return text === "" ? [] : schema.text(text, node.marks);
     });
     return (labels[index] ? `${labels[index]}\t` : "") + formatLineText(nodes[index]!.copy(Fragment.from(content)));

@@ -53,7 +53,11 @@ function includeMergedCells(range: CellRange): CellRange {
 /** Returns the range in the innermost table that has both ends of the selection, without the spans of its cells. */
 function findSelectedCells({ doc, selection }: EditorState, layout: Layout): CellRange | null {
   const { from, to } = clampToText(doc, selection);
-  const [starts, ends] = [from, to].map((position) => locateCells(layout.blocks, doc.resolve(position).index(0)));
+  const $to = doc.resolve(to);
+  // A selection that ends before a line's text shows nothing of that line.
+  const endsBeforeText = from < to && $to.parentOffset === 0 && $to.parent.childCount > 0;
+  const lastIndex = endsBeforeText ? getStructure(doc).findDisplayedLine($to.index(0) - 1, -1) : $to.index(0);
+  const [starts, ends] = [doc.resolve(from).index(0), lastIndex ?? 0].map((index) => locateCells(layout.blocks, index));
   const depth = starts!.findLastIndex(({ table }, index) => table === ends![index]?.table);
   if (depth < 0) return null;
   const [first, last] = [starts![depth]!, ends![depth]!];

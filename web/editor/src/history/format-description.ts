@@ -14,6 +14,7 @@ const DISPLAYED_VALUE_KEYS = ["link", "alt"];
 /** For other attributes of a line: what it means to set one, and to remove it. */
 const LINE_CHANGES: Record<string, readonly [string, string]> = {
   list: ["numbering changed", "numbering changed"],
+  cell: ["moved to this cell", "moved out of a table"],
   merged: ["cell merged", "cell split"],
   removed: ["cell removed", "cell restored"],
   cellWidth: ["width changed", "width changed"],

@@ -1,7 +1,8 @@
 import { createList, Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
-import { CLAUSE, createLines, LIST_CLAUSE } from "../support/lines.js";
+import { CLAUSE, createLines, createTableLines, LIST_CLAUSE } from "../support/lines.js";
+import { dropOnText, startDrag } from "../support/mouse.js";
 import { test } from "../support/scenario.js";
 
 const PIXEL = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==";
@@ -70,6 +71,27 @@ test("a footnote is numbered in order, and is deleted and restored with its mark
   await scenario.expectConvergence(editor, "a\ufffcb\ufffc\nFirst\nSecond\n\n");
 });
 
+test("a clause that is dragged into a cell keeps its note and the references to it", async ({ scenario }) => {
+  const { editor } = await scenario.start(
+    new Delta()
+      .insert("Fees", { "bookmark:fees": true })
+      .insert("\ufffc", { footnote: "n" })
+      .concat(createLines(["", CLAUSE], ["Term", CLAUSE]))
+      .insert("\ufffc", { ref: "fees" })
+      .insert("\n")
+      .concat(createTableLines("t", ["Left", "Right"]))
+      .concat(createLines(["End"], ["Note", { note: "n" }], ["", { note: "end" }])),
+  );
+  await editor.select(0, 5);
+
+  await startDrag(editor, "Fees");
+  await dropOnText(editor, "Left", 4);
+
+  await scenario.expectConvergence(editor, "Term\n\ufffc\nLeft\nFees\ufffc\nRight\nEnd\n\nNote\n\n");
+  await expectLabels(editor, "2", "1");
+  expect(await editor.getTableCells()).toEqual([["LeftFees1", "Right"]]);
+});
+
 test("an image file, a highlight and a page break are inserted and displayed", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
   await editor.chooseMenuItem("Insert", "Image");
@@ -102,7 +124,7 @@ test("a cut and a paste keep every attribute", async ({ scenario }) => {
       .insert("\n", { block: "ordered", list: listValue });
   const { editor } = await scenario.start(createClauses(list).insert("End\n"));
   await editor.select(0, 11);
-  expect((await editor.copy())["text/plain"]).toBe("(A)\tFees\n(B)\t(A)due");
+  expect((await editor.copy())["text/plain"]).toBe("(A)\tFees\n(B)\t(A)\ndue");
 
   await editor.press("Mod+x", "End", "Mod+v");
 

@@ -74,6 +74,20 @@ test("typing over several cells keeps each of them", async ({ scenario }) => {
   await scenario.expectConvergence(editor, "Top\nFx\n\nax\n200\nEnd\n");
 });
 
+test("keys in a cell keep formats, delete whole characters and words, and are one undo step", async ({ scenario }) => {
+  const { editor } = await scenario.start(CONTRACT);
+  await editor.select(7);
+
+  await editor.press("Mod+b");
+  await editor.type("s due");
+  await editor.page.keyboard.insertText("😀");
+  await editor.press("Backspace", "Control+Backspace", "x");
+
+  await scenario.expectConvergence(editor, CONTRACT.compose(new Delta().retain(7).insert("s x", { bold: true })));
+  await editor.press("Mod+z");
+  await scenario.expectConvergence(editor, CONTRACT);
+});
+
 test("an input method composes in a cell while another user types in the next", async ({ scenario }) => {
   const { editor, remote } = await scenario.start(CONTRACT);
   await editor.select(7);

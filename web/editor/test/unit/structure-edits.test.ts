@@ -43,8 +43,9 @@ describe("tables", () => {
     ["cutting a cell's last paragraph", [13, 15], cutSelection, "Top\naa\tbb\ncc\tdd\nEnd"],
     ["cutting a cell's only paragraph", [4, 6], cutSelection, "Top\n\tbb\ncc\nCC\tdd\nEnd"],
     ["cutting all cells", [4, 18], cutSelection, "Top\nEnd"],
-    ["merging selected cells", [7, 16], tables.joinCells(), "Top\naa\tbb\ndd\ncc\nCC\t\nEnd"],
-    ["deleting two rows", [4, 10], tables.deleteRows, "Top\nEnd"],
+    ["merging selected cells", [7, 17], tables.joinCells(), "Top\naa\tbb\ndd\ncc\nCC\t\nEnd"],
+    ["deleting two rows", [4, 11], tables.deleteRows, "Top\nEnd"],
+    ["deleting a row that is selected up to the next", [4, 10], tables.deleteRows, "Top\ncc\nCC\tdd\nEnd"],
     ["deleting a column", [7], tables.deleteColumns, "Top\naa\ncc\nCC\nEnd"],
   ])("%s", ([, selection, command, expected]) => {
     expect(readDisplayedText(applyCommand(base, selection, command))).toBe(expected);
