@@ -81,6 +81,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | Entry | Subject |
 |---|---|
 | [java-client](java-client.md) | One Java client for applications, the simulator and the load generator |
+| [editor-structure](editor-structure.md) | Tables as marks on flat lines, references, search, and what they cost per frame |
 | [sdk-entry-cost](sdk-entry-cost.md) | The TypeScript SDK's CPU per received entry |
 | [sdk-declarations](sdk-declarations.md) | What the SDK declares: addresses in undo steps, dismissals as edits, and their cost |
 | [sdk-schedules](sdk-schedules.md) | Random schedules through the real SDK and simulated servers, and their oracle |
@@ -104,6 +105,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [paste-comparison](paste-comparison.md) | Comparing a paste with the clipboard's plain text, and clause numbers before and after it |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 | [editor-closing-call](editor-closing-call.md) | Frames in a closing call: why remote keys waited, groups of lines as slots, and what marks cost the SDK and the owner |
+| [editor-structure](editor-structure.md) | Tables as marks on flat lines, references, search, and what they cost per frame |
 | [sdk-entry-cost](sdk-entry-cost.md) | A constant cost per entry in a closing call: undo as spans, and watched words |
 
 ## Performance
