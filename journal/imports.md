@@ -44,3 +44,16 @@ An owner does not know its followers' backlog. Importers that wait for their ans
 | Bytes written per character on each | 5.8 | 4.3 |
 
 Each sequencer stores every contract here, and the gateways need another 2.2 ms. So 1,000 contracts/s per sequencer would take about 8 of its cores (computed), and that target is missed on 4.
+
+## A larger store
+
+Another 100,000 contracts went into that store of 30,000, on three cores that builds and tests also used: 218, 219, 182 and 167 a second in successive 100 s. The machine's load rose meanwhile, so the store's share of that decline is unknown. One sequencer was evicted once.
+
+A script then dropped the table files from the page cache every second, in place of a memory limit. The disk is virtual, so its host may have cached them. One run each:
+
+| Contracts; store | Cold read over HTTP, p50 and p99 | Restart after SIGKILL, without a warm-up | Rebuild of an empty sequencer |
+|---|---|---|---|
+| 30,000; 0.5 GB | 12.5 and 72 ms | 4.3 s | 57 s for 1.6 GB of values |
+| 130,000; 4.6 GB just after the import | 6.6 and 37 ms | 3.6 s | 153 s for 7.1 GB |
+
+Only the rebuild grows, and no faster than the data.
