@@ -27,6 +27,7 @@ final class SimulatedExecutor implements BackgroundExecutor {
 
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        process.countBackgroundTask();
         Runnable job = () -> {
             Runnable callback = runTask(task, onSuccess, onFailure);
             process.schedule(delayNanos.getAsLong(), () -> completeJob(callback));

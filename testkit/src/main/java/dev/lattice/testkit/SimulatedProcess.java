@@ -180,14 +180,26 @@ public final class SimulatedProcess implements EventLoop {
         if (alive && paused) {
             deferredTasks.add(task);
         } else if (alive) {
+            WorkMeter meter = simulation.findWorkMeter(host);
             try {
-                task.run();
+                if (meter == null) {
+                    task.run();
+                } else {
+                    meter.runTask(task);
+                }
             } catch (RestartRequiredException exception) {
                 if (supervisor == null) {
                     throw exception;
                 }
                 supervisor.accept(exception);
             }
+        }
+    }
+
+    void countBackgroundTask() {
+        WorkMeter meter = simulation.findWorkMeter(host);
+        if (meter != null) {
+            meter.countBackgroundTask();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Virtual time and seeded randomness for any number of simulated processes, all run by the calling thread. */
 public final class Simulation {
@@ -22,6 +23,7 @@ public final class Simulation {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final List<Runnable> invariants = new ArrayList<>();
     private final SplittableRandom random;
+    private List<WorkMeter> workMeters = List.of();
     private long nowNanos;
     private long scheduledEventCount;
     private int eventsAtThisInstant;
@@ -41,6 +43,20 @@ public final class Simulation {
     /** Returns a count that two runs of one seed must agree on. */
     public long getScheduledEventCount() {
         return scheduledEventCount;
+    }
+
+    public void setWorkMeters(List<WorkMeter> meters) {
+        workMeters = meters;
+    }
+
+    @Nullable
+    WorkMeter findWorkMeter(String host) {
+        for (int index = 0; index < workMeters.size(); index++) {
+            if (workMeters.get(index).includesHost(host)) {
+                return workMeters.get(index);
+            }
+        }
+        return null;
     }
 
     /** Adds a check that runs after every event and throws on a violation. */
