@@ -7,6 +7,7 @@ import dev.lattice.protocol.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -48,20 +49,20 @@ class StoredFormatTest {
     }
 
     @Test
-    void raisesFeatureLevelOfStoredClusterOnlyOnRequest() throws Exception {
+    void raisesStoredClusterAboveLowestLevelOnlyOnRequest() throws Exception {
         extractFixture(DATA_PATHS);
 
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             assertThat(cluster.runAdmin("status").output())
-                    .contains("Feature level: 1")
+                    .contains("Feature level: 4")
                     .containsPattern("gateway +gateway-1 +\\S+ +" + FeatureLevel.HIGHEST);
 
-            cluster.runAdmin("raise-level", "2").assertSuccess("The feature level is 2.");
-            cluster.runAdmin("raise-level", "1").assertFailure("cannot fall");
+            cluster.runAdmin("raise-level", "5").assertSuccess("The feature level is 5.");
+            cluster.runAdmin("raise-level", "4").assertFailure("cannot fall");
             cluster.getCluster().stop();
             cluster.getCluster().start();
 
-            assertThat(cluster.runAdmin("status").output()).contains("Feature level: 2");
+            assertThat(cluster.runAdmin("status").output()).contains("Feature level: 5");
             assertFixtureContent(cluster);
         }
     }
@@ -79,11 +80,13 @@ class StoredFormatTest {
     void clusterAtEarlierLevelRefusesLaterBackup() throws Exception {
         extractFixture(
                 DATA_PATHS.stream().filter(path -> !path.equals("backup")).toList());
-        extractFixture(LOST_HEADS_FIXTURE, List.of("backup"));
+        try (var later = new TestCluster(Files.createDirectory(directory.resolve("later")), 1, SHARD_COUNT)) {
+            later.runAdmin("backup", directory.resolve("backup").toString()).assertSuccess("Backed up");
+        }
 
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             cluster.runAdmin("restore", directory.resolve("backup").toString())
-                    .assertFailure("The backup needs featureLevel=3, but the cluster has featureLevel=1");
+                    .assertFailure("The backup needs featureLevel=5, but the cluster has featureLevel=4");
         }
     }
 

@@ -4,6 +4,7 @@ import dev.lattice.archive.cluster.SequencerConnection;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -52,16 +53,24 @@ final class RevokeCommand implements Callable<Integer> {
         Ensemble ensemble = cluster.loadEnsemble();
         try (var admin = new ClusterAdmin(ensemble)) {
             admin.storeRevocation(revocation);
-            storeOnSequencer(
-                    revocation,
-                    ensemble,
-                    admin.readConfig(),
-                    admin.readTable(MetadataTable.NODES).values());
+            if (hasUpgradedSequencer(admin)) {
+                storeOnSequencer(
+                        revocation,
+                        ensemble,
+                        admin.readConfig(),
+                        admin.readTable(MetadataTable.NODES).values());
+            }
         }
         System.out.printf(
                 "Revoked the tokens of user=%s for document=%s that were issued before %s.%n",
                 user, documentId, Instant.ofEpochMilli(revocation.issuedBeforeMillis()));
         return 0;
+    }
+
+    /** Release 0.4.0 has no such request, and copies a revocation from the coordinators by itself. */
+    private static boolean hasUpgradedSequencer(ClusterAdmin admin) {
+        return admin.readTable(MetadataTable.STATUSES).values().stream()
+                .anyMatch(status -> status.value().release().maxFeatureLevel() > FeatureLevel.LOWEST);
     }
 
     /** Returns once one of {@code nodes} has {@code revocation} on its disk, so that it survives a rollback of the coordinators. */
