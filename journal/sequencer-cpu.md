@@ -1,0 +1,59 @@
+# A sequencer's CPU under real typing
+
+## Problem
+
+At a quarter of the peak, the sequencers of 0.4.0 took 2.5 cores, or 160 µs per keystroke. The limit is about 15: 7 on the owner's [hot path](sequencer-hot-path.md), 1 on each of three replicas to apply it, and its share of a batch's sends and syncs.
+
+A profile of `bench peak --scale 0.1`, on five saturated cores, gave these µs per keystroke:
+
+| Threads | µs | Largest parts |
+|---|---|---|
+| Reads | 79 | [Conflict checks](distant-edits.md) 65; loads, opens and standby versions 5 |
+| Event loops | 76 | Sequencing 14, the log 16, the kernel 13, timers and health 10, fan-out and presence 6 |
+| Collector | 30 | The detectors' windows hold about 50 objects per entry, against 2 to 7 for an unapplied entry |
+| Journal; apply | 15; 13 | Three syncs per node and commit interval; snapshots are a seventh of an apply |
+
+The loop's profile is flat. A keystroke follows about 80 cache lines, and the same code took 17 µs per edit at 60,000 edits/s but about 90 at 6,000, where every batch starts cold and fixed costs count.
+
+## Changes
+
+Most figures are from a machine with a load average of 50 on 32 cores, where equal runs differ by 15%. They are therefore counts or profile samples of one run, unless the row says otherwise.
+
+| Change | Gain by itself |
+|---|---|
+| Documents' timers share a tick of 50 ms (`CoarseTimers`) | Time slices of the loops 3,620/s to 2,420, and of the gateways 3,030 to 2,360. No measurable CPU |
+| One poll per millisecond when busy (`WakeupBudget`) | On a separate machine, two runs each: at 6,000 edits/s in 2,000 documents, the loops took 0.52 and 0.49 cores against 0.57 and 0.64, at an equal p99. **With 300 typists they took 0.30 against 0.24,** and the median rose by 3 ms. The coordinators also took a fifth more in those runs, so that CPU may be noise |
+| A document that is not busy computes its checksum after 2 s, not 0.4 s | Calculated for 1.1 keys/s: 0.11 rope copies and messages per keystroke instead of 0.64 |
+| A document with one writer keeps no recent versions | One leaf copy fewer per document and 4 s. Not measured |
+| A slice is 2 ms of measured time, and a lone edit skips the queue | The queue was 2% of the loop. The simulator's clock stands still, so a limit on edits' sizes remains. No room large enough to show the slices was run |
+| Selections move through one array of longs | Three surviving objects fewer per entry. Not measured |
+| The change index and standby versions read only a record's header | The second decode was 7% of an apply |
+| `BufferedDocument` has up to 1,024 runs, and flushes only those that an edit touches | With four, rooms copied a leaf for each key on every replica: 7 of 54 kB per keystroke |
+| No transformation past a client's own entries | 11% of the loop with agents was that work |
+| Rivals' fragments are cached (`FragmentCache`) | With agents, fragment checks 3,860 samples to 1,860, and read threads 1.15 cores to 0.81 |
+| A checkpoint of disputes waits 1 s per 8 KiB, up to 5 s | Encoding was 7% of the checks with agents. Not measured afterwards |
+
+`WorkPerKeystrokeTest` counts the work of three fixed loads. These changes and those of the conflict checks together took its allocation per keystroke from 21, 63 and 74 kB to 20, 35 and 49. Those figures include the simulated disk and its checks.
+
+## Result
+
+A thin C generator that only inserts, without presence, against a default local cluster on four cores of a separate machine. Other clusters ran on its other cores. Seconds 4 or 5 to 10 or 15.
+
+| Load | Target | Measured |
+|---|---|---|
+| 1,000 typists | p99 100 ms | 47 to 56 ms, two runs |
+| 300 typists and 5,000 viewers, in Node.js clients, on six cores | p99 100 ms | 79, 76 and 78 ms |
+| 300 typists | 0.7 cores | **1.12 and 1.14,** at a p99 of 22 to 33 ms |
+| 60,000 edits/s in 4,000 documents | p99 200 ms | **243 to 1,418 ms,** with 49,000 to 59,000 edits/s acknowledged, three runs |
+| The same with the optimizing compiler, which a local cluster on few cores turns off | | 125 to 290 ms from the 12th second, on 3.4 cores of which sequencers took 1.5. One run |
+| A failover with 8,192 shards, on the busy machine | 1 s | **1.25 and 1.85 s.** ZooKeeper takes 2,731 claims |
+
+## Rejected, and wrong guesses
+
+- **That wakeups are most of the loop.** Polling every 4 ms cut its time slices by two thirds, but its CPU by only 13%, and added 7 ms to the median.
+- **Aligning the owners' flushes on the wall clock,** so that they share syncs, saved 0.03 cores in the journal threads and nothing in the loops. The commit "Align the flushes of busy owners on the wall clock" has it, and the next one removes it.
+- **Claiming busy shards before idle ones** gave 1.76 s with 8,192 shards, and would delay a quiet shard's first keystroke by up to 1.6 s.
+
+## Open
+
+Conflict checks remain the largest part: incremental listings, and windows of fewer objects. Coordinators spend half of their 0.13 cores on probing each other over HTTP.
