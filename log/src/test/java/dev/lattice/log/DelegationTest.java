@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.WitnessRecord;
 import dev.lattice.testkit.SimulatedCoordinator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -202,20 +203,30 @@ class DelegationTest {
     @Test
     void withdrawnDelegationLeavesItsLastCommitWithCoordinators() {
         removeReplica();
-        Runnable restoreSnapshot = follower.saveDiskAndMarker();
         cluster.commitEntries(0, 1);
-        delegates.get(0).kill();
+        assertThat(readWitnessRecord().commits()).isEmpty();
+
+        owner.getLog().setDegradedNodes(LogCluster.listNodeIds(delegates));
         cluster.runFor(STEP);
+
+        assertThat(hasStoredDelegation()).isFalse();
+        assertThat(readWitnessRecord().commits()).isNotEmpty();
+    }
+
+    @Test
+    void restartedOwnerKeepsItsDelegationInItsRecord() {
+        removeReplica();
+        cluster.commitEntries(0, 1);
         cluster.getNodes().forEach(TestNode::kill);
-        delegates.forEach(TestNode::eraseDisk);
         owner.start();
-        owner.kill();
-
-        restoreSnapshot.run();
-        follower.start();
         absent.start();
+        cluster.runFor(STEP);
 
-        assertShardWaitsFor(owner);
+        absent.kill();
+        cluster.runFor(STEP);
+
+        assertThat(countPublications()).isPositive();
+        assertThat(hasStoredDelegation()).isTrue();
     }
 
     /** The delegates restart, so they have no report of the owner that a handshake could compare. */
@@ -257,8 +268,10 @@ class DelegationTest {
         delegates.forEach(delegate -> cluster.partitionNodes(follower, delegate));
         restoreSnapshot.run();
         owner.getProcess().resume();
-        cluster.getNetwork().unblockRoute(owner.getNodeId(), follower.getNodeId());
-        cluster.getNetwork().unblockRoute(follower.getNodeId(), owner.getNodeId());
+        for (TestNode node : List.of(follower, delegates.get(0), delegates.get(1))) {
+            cluster.getNetwork().unblockRoute(owner.getNodeId(), node.getNodeId());
+            cluster.getNetwork().unblockRoute(node.getNodeId(), owner.getNodeId());
+        }
         assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
 
         assertThat(confirmEpoch(owner)).containsExactly(false);
@@ -296,9 +309,11 @@ class DelegationTest {
     }
 
     private boolean hasStoredDelegation() {
-        return !cluster.readRecord(MetadataTable.WITNESSES, owner.getNodeId())
-                .delegations()
-                .isEmpty();
+        return !readWitnessRecord().delegations().isEmpty();
+    }
+
+    private WitnessRecord readWitnessRecord() {
+        return cluster.readRecord(MetadataTable.WITNESSES, owner.getNodeId());
     }
 
     private List<Boolean> confirmEpoch(TestNode node) {
