@@ -18,6 +18,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [imports](imports.md) | Creating documents in bulk without delaying keystrokes; the store's compaction settings |
 | [bulk-erasure](bulk-erasure.md) | Compacting thousands of deleted documents off the disks |
 | [spin-model](spin-model.md) | Checking every schedule of a small shard: five losses that it found, and what each rule protects |
+| [delegates](delegates.md) | Commits without the coordinators while a replica or a site is down |
 | [witnesses](witnesses.md) | Detecting a machine that returned to a snapshot |
 
 ## Coordination and operations

@@ -54,4 +54,4 @@ Sites are 15 ms apart, and clients at 80 ms with TLS. The runs with 814 connecti
 - The first row agrees with the packet relay on c90fd4fc, which had a healthy p99 of 126 ms, 2.5 writes/s, and 157 to 200 ms without a site.
 - Nothing was lost, duplicated or reordered, and no healthy phase had an eviction or an owner change. The fastest keystroke took 96.0 ms, against the 95 that the round trips allow.
 - The 12 minutes shared their cores with the test suites. At the return a keystroke waited 10.8 s, which breaks promise 4, while the generator itself lagged by up to 14 s. That needs a run on free cores.
-- In that outage the isolated coordinator's open files rose from 61 to over 190. The cause is unknown, and may be that the relay accepts connections in a cut.
+- In that outage the isolated coordinator's open files rose from 61 to over 190. [Its probes leaked sockets](bugs/probe-leaks-socket.md).

@@ -1,0 +1,68 @@
+# Commits without the coordinators while a replica is down
+
+## Problem
+
+Since [storage-4](bugs/storage-4.md), a commit that one replica lacks waited for a write to the coordinators. With one of three sites lost they took 100 writes a second instead of 4, and p99 rose by 40 to 60%.
+With one of them down too, restarting another stopped all editing. The goal was a constant number of writes per failure, with every guarantee about snapshots kept.
+
+## What cannot be had
+
+- **Some third machine must hear of each commit** (storage-4 has the proof). If that is not the coordinators, and it fails together with one of the two replicas, the shard must wait, although the old rule continued.
+  So every candidate stops somewhere new. The choice is how many failures that takes: the old rule stops at a replica and two coordinators, and the new one at a replica and two delegates. With four sequencers there is one delegate.
+- **A healthy commit cannot skip the slower distant replica.** To survive the loss of the owner's site and a rollback, two machines outside that site must know it. A witness there is as far away as the replica.
+  The 43 to 52 ms [at the peak](where-the-time-goes.md) are therefore queues and batches, on top of one round trip.
+- **A cluster of three has no third machine,** and keeps the old rule. For it, a coordinator's restart with a site down still stops editing: the restarted member [cannot show that it has lost nothing](bugs/storage-6.md).
+
+## Candidates
+
+| Candidate | Result |
+|---|---|
+| An in-sync set, as in Kafka: one write removes the replica | Built ("Try an in-sync set without delegates", removed by the next commit). It is the fastest. But it is safe only if a takeover waits for the whole set (the model's `no-delegate` loses an entry otherwise). So a replica that was late, followed by the owner's death, stops the shard: 18 of the 29 cases of `DelegationTest` failed. And a replica returns only through a new epoch, which reloads every document |
+| A substitute that stores entries | Not built. It needs an epoch change, a bounded log on a node without the shard, and fetches from it. It would save the second round trip |
+| Delegates that store positions *in parallel* with the append | Rejected by the model (`early-positions`): a resumed owner overwrites a position by one of its fork. Without any rollback, an owner that dies between the two sends also leaves a position that no survivor has |
+| **Delegates that store positions after the in-sync set has the entry** | Chosen. It is the in-sync set with a remedy, and needs no epoch change. [Safety](../docs/safety.md#delegates) has the rules |
+| The follower forwards the position to a delegate in its own site | Not built. It would save the round trip too, but the position would precede the owner's own sync |
+
+A delegate in the owner's site alone would cost 1 ms instead of 15. It would fail with that site, so a flapping site followed by a lost one would stop shards. One in each remaining site is therefore required.
+Delegates that keep positions only in memory would save an fsync, but a cluster that restarts without one machine would wait for it.
+
+## Measurements
+
+MEASUREMENTS
+
+**Without coordinators.** Six sequencers in two cells; the owner is killed, and 4 s later all three coordinators are paused for 20 s. Before, the documents of that cell stopped for 21.1 s.
+With delegates the longest pause was the failover's 0.5 s. One run each, at a load average of 160. With a sequencer down and the coordinators up, the room's median was 22 to 31 ms before, and 7 to 10 ms after.
+
+**Twelve minutes** (814 connections, 4,000 stored documents, beside a simulator on the same cores): 3.6 coordinator writes a second against 4.0 when healthy, and a typist's longest pause was 3.2 s.
+The first three seconds of the return had a p99 of 238, 237 and 211 ms, and later ones at most 173. The wait of 10.8 s in [an earlier run](local-sites.md) did not recur.
+That run's growing file descriptors did: [probes left their sockets open](bugs/probe-leaks-socket.md).
+
+## The wait for a late replica
+
+It was 25 to 50 ms at any distance. It is now 25 ms plus two of the link's shortest round trips, since a write to the coordinators takes that long too, and counts at most 25 ms as distance.
+By itself that raised the longest waits behind a link with 5% loss from under 180 ms to 230, so a degraded replica is not waited for at all. Ten writes in a row for one replica open a delegation.
+Whether this ends the 9 writes a second of healthy sequencers at the peak was not measured.
+
+## A lost site
+
+Placement rebuilt a silent site's replicas after 5 minutes, inside the two sites that already carry half as much again. It now leaves a zone of several sequencers alone while all are silent, and restarts the timeout when one returns.
+A zone with one sequencer is a machine, and is replaced as before.
+
+Copies now slow down while heartbeats queue, to at most a quarter; their gain by itself is not shown. A slow start over 8 s ("Start shard copies slowly…", removed by the next commit) left the return's worst second at 291 ms against 282, in one run each,
+and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most copies: all links and TLS sessions are opened in it. Catch-up is not paced, because it must outrun its owner.
+
+## Checks
+
+- Spin: one delegation by any owner, with a rollback of any replica or of the delegate, holds in 6.9 million states. SPIN Each of the nine rules has an instance that fails without it.
+- Ten mutants of the Java code each fail `DelegationTest`. Three survived its first version, one because a test never unblocked the delegates' links.
+- `RandomRollbackTest` passed RANDOM seeds. Without the takeover's read of the delegations, 15 of 1,500 lose an entry.
+- SIMULATOR
+
+## Wrong guesses
+
+- **That closing a delegation is just a write.** A resumed owner would still use it, with a follower and delegates that never heard of the end. One delegate must be fenced first, or else the epoch must end.
+- **That the coordinators remain a fallback for any quorum.** Their check of a node's own report exposes a resumed owner only if each commit writes there. With a delegation open, only the in-sync follower does.
+- **That a takeover which cannot finish is harmless.** It renews the lease on each attempt, which would hide the shard from `force-recover`. A claim now also needs a reachable delegate.
+- The simulator required that a restored machine is never verified below what it acknowledged. That was a side effect of the writes that are gone, so it now accepts a position that a delegate has stored.
+
+Nothing was deleted. The coordinators' rule is the fallback, and the peers' reports still expose an old disk at a start.
