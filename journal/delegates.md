@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [storage-4](bugs/storage-4.md), a commit that one replica lacks waited for a write to the coordinators. With one of three sites lost they took 100 writes a second instead of 4, and p99 rose by 40 to 60%.
+Since [storage-4](bugs/storage-4.md), a commit that one replica lacks waited for a write to the coordinators. With one of three sites lost they took up to 100 writes a second instead of 4, and p99 rose by 40 to 75%.
 With one of them down too, restarting another stopped all editing. The goal was a constant number of writes per failure, with every guarantee about snapshots kept.
 
 ## What cannot be had
@@ -28,7 +28,19 @@ Delegates that keep positions only in memory would save an fsync, but a cluster 
 
 ## Measurements
 
-MEASUREMENTS
+`lost-site --scale 0.002` with 20 typists in the room and an outage of 30 s: six sequencers, sites 15 ms apart, clients at 80 ms, TLS. The retention was cut to 10 s, so that the return copies shards.
+All 17 processes shared four cores of a busy machine, and every run reported itself invalid for relay lag. The variants alternated. Times are the room's, in ms, with one figure per run.
+
+| Rule | Median on three sites | On two | p99 on three | On two | Coordinator writes/s in the outage, failover included | Typist's pause | Worst second of the return, any class |
+|---|---|---|---|---|---|---|---|
+| The coordinators | 108, 114, 107 | 146, 168, 172 | 122, 135, 122 | 172, 206, 213 | 102, 91, 73 | 2,284, 3,011, 2,908 | 346, 335, 384 |
+| An in-sync set | 108, 114 | 115, 108 | 145, 128 | 150, 124 | 14, 12 | 2,519, 2,304 | 1,280, 453 |
+| **Delegates** | 108, 115, 109 | 133, 127, 124 | 122, 134, 131 | 148, 157, 140 | 16, 12, 11 | 2,765, 2,970, 2,140 | 282, 333, 311 |
+
+So p99 rises by 7 to 22% instead of 41 to 74%, against a target of 20. **No variant kept every second of the return under 200 ms.** Delegates cost the sequencers about 0.1 core more than the old rule, at 200 keystrokes a second.
+
+**`lost-zone --scale 0.1`** with six sequencers, at a load average of 100 to 180: the room's median in the outage was 30 to 35 ms before (two runs), and 6 to 11 ms after (three). A typist's longest pause was 2.0 and 2.3 s before, and 2.6 to 3.2 s after.
+In the simulated log both rules pause equally, to within 50 ms, for each length of the coordinators' election. I therefore guess that the elections differed, and did not confirm it.
 
 **Without coordinators.** Six sequencers in two cells; the owner is killed, and 4 s later all three coordinators are paused for 20 s. Before, the documents of that cell stopped for 21.1 s.
 With delegates the longest pause was the failover's 0.5 s. One run each, at a load average of 160. With a sequencer down and the coordinators up, the room's median was 22 to 31 ms before, and 7 to 10 ms after.
@@ -53,10 +65,10 @@ and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most c
 
 ## Checks
 
-- Spin: one delegation by any owner, with a rollback of any replica or of the delegate, holds in 6.9 million states. SPIN Each of the nine rules has an instance that fails without it.
+- Spin: one delegation by any owner, with a rollback of any replica or of the delegate, holds in 6.9 million states. So do two successive delegations with a resumed owner (3.8 million), and two takeovers after one with a resumed follower or owner (4.9 and 2.4 million). Without those restrictions, the search of two delegations had not ended after 12 minutes. Each of the nine rules has an instance that fails without it.
 - Ten mutants of the Java code each fail `DelegationTest`. Three survived its first version, one because a test never unblocked the delegates' links.
-- `RandomRollbackTest` passed RANDOM seeds. Without the takeover's read of the delegations, 15 of 1,500 lose an entry.
-- SIMULATOR
+- `RandomRollbackTest` passed 10,000 seeds. Without the takeover's read of the delegations, 15 of 1,500 lose an entry.
+- The simulator ran 10,000 new seeds, of which about 40% open a delegation. Seven failed, all in the comparison of stored conflicts, which also failed before this change. In 3,000 seeds of an earlier build, one idle copy was one entry behind after 2 s; that is unexplained.
 
 ## Wrong guesses
 

@@ -62,6 +62,7 @@ long-resume             large holds $LONG_RESUME
 any-delegation          large holds $DELEGATION
 two-delegations         large holds $RESUME $FIRST_OWNER RESUMED_NODES=1 MAX_DELEGATION_COUNT=2
 long-delegation         large holds $LONG_RESUME $FIRST_OWNER CLAIMANTS=6 RESUMED_NODES=2 MAX_DELEGATION_COUNT=1
+long-delegating-owner   large holds $LONG_RESUME $FIRST_OWNER CLAIMANTS=6 RESUMED_NODES=1 MAX_DELEGATION_COUNT=1
 long-lost-writes        large holds $LOSS MAX_RECORD_COUNT=5
 long-lost-start-of-move large holds $LOST_START MAX_RECORD_COUNT=6
 long-lost-cancel        large holds $LOST_CANCEL MAX_RECORD_COUNT=7
