@@ -75,3 +75,13 @@ Session tickets were off, and are now on. Their keys are random and per gateway,
 - **io_uring for batches of sends** needs native code of our own, for [at most a tenth](wakeup-cost.md#io_uring).
 - **A read path without Netty's decoder** could save about 5% of the loop, by the profile.
 - **Gateways in the owner's site** would save up to 15 ms of 156. **`OPEN` in the upgrade request** would save one of an open's round trips, but puts the token into a header that proxies log.
+
+## Beside the peers
+
+On four server cores, after all of these changes. The host withheld CPU in every run but the last of the room, and the release did not run beside them.
+
+| Load | Result | Target |
+|---|---|---|
+| 300 typists, three runs | p99 93, 43 and 30 ms. In the last, the owner took 0.9 cores and each gateway 0.3, of 1.8 | About 20 ms on 0.7 cores |
+| 40,000 edits/s, one run | p99 4.6 s. The sequencers took 2.3 cores and the gateways 1.0 | 60,000 under 200 ms |
+| 60,000 edits/s, two runs | Did not finish within the 62 s that I allowed | |
