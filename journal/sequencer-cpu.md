@@ -31,7 +31,6 @@ Most figures are from a machine with a load average of 50 on 32 cores, where equ
 | `BufferedDocument` has up to 1,024 runs, and flushes only those that an edit touches | With four, rooms copied a leaf for each key on every replica: 7 of 54 kB per keystroke |
 | No transformation past a client's own entries | 11% of the loop with agents was that work |
 | Rivals' fragments are cached (`FragmentCache`) | With agents, fragment checks 3,860 samples to 1,860, and read threads 1.15 cores to 0.81 |
-| A checkpoint of disputes waits 1 s per 8 KiB, up to 5 s | Encoding was 7% of the checks with agents. Not measured afterwards |
 
 `WorkPerKeystrokeTest` counts the work of three fixed loads. These changes and those of the conflict checks together took its allocation per keystroke from 21, 63 and 74 kB to 20, 35 and 49. Those figures include the simulated disk and its checks.
 
@@ -52,6 +51,7 @@ A thin C generator that only inserts, without presence, against a default local 
 
 - **That wakeups are most of the loop.** Polling every 4 ms cut its time slices by two thirds, but its CPU by only 13%, and added 7 ms to the median.
 - **Aligning the owners' flushes on the wall clock,** so that they share syncs, saved 0.03 cores in the journal threads and nothing in the loops. The commit "Align the flushes of busy owners on the wall clock" has it, and the next one removes it.
+- **Logging a large checkpoint of disputes less often,** up to every 5 s, aimed at 7% of the checks with agents. It also delayed the last one after typing stopped, and five simulator seeds missed their 2 s. The commit "Log a large checkpoint of disputes less often" has it.
 - **Claiming busy shards before idle ones** gave 1.76 s with 8,192 shards, and would delay a quiet shard's first keystroke by up to 1.6 s.
 
 ## Open

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the committed version. Then it logs the result, announces the changes and answers the queries.
  *
  * <p>Conflicts follow from the stored state and the entries after it, so a new owner finds the same ones. They are therefore logged only
- * every 1 to 5 s, unless a request changes them or depends on the log.
+ * once a second, unless a request changes them or depends on the log.
  */
 final class ConflictWorker implements DocumentLog.Listener {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -37,12 +37,6 @@ final class ConflictWorker implements DocumentLog.Listener {
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Three replicas journal, retain and compact each checkpoint, so a large one postpones the next. */
-    private static final int CHECKPOINT_BYTES_PER_INTERVAL = 8 << 10;
-
-    private static final int MAX_STORE_INTERVAL_COUNT = 5;
-
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Outlasts the time between a cut and its paste. */
@@ -71,7 +65,6 @@ final class ConflictWorker implements DocumentLog.Listener {
     private long timerNanos;
     private long lastRoundNanos;
     private long lastStoreNanos;
-    private long storeIntervalNanos = STORE_INTERVAL_NANOS;
     private long lastCommitNanos;
     private long retryNanos;
     private boolean isRunning;
@@ -178,7 +171,7 @@ final class ConflictWorker implements DocumentLog.Listener {
                     + INTERVAL_NANOS_PER_CONFLICT * result.conflicts().size();
             return lastRoundNanos + Math.min(intervalNanos, MAX_ROUND_INTERVAL_NANOS) - nowNanos;
         }
-        return result.isStored() ? Long.MAX_VALUE : lastStoreNanos + storeIntervalNanos - nowNanos;
+        return result.isStored() ? Long.MAX_VALUE : lastStoreNanos + STORE_INTERVAL_NANOS - nowNanos;
     }
 
     private void startRound() {
@@ -195,7 +188,7 @@ final class ConflictWorker implements DocumentLog.Listener {
 
     private void runRound() {
         boolean storesState = runningQueries.stream().anyMatch(ConflictQuery::needsCommit)
-                || loop.getNanoTime() - lastStoreNanos >= storeIntervalNanos;
+                || loop.getNanoTime() - lastStoreNanos >= STORE_INTERVAL_NANOS;
         var round = new Round(
                 document.getCommittedSeq(),
                 document.getCommittedHead().conflicts(),
@@ -287,12 +280,15 @@ final class ConflictWorker implements DocumentLog.Listener {
                 return;
             }
             document.appendRecord(record);
+<<<<<<< HEAD
             if (record instanceof LogRecord.DisputeCheckpoint checkpoint) {
                 storeIntervalNanos = STORE_INTERVAL_NANOS
                         * Math.min(
                                 MAX_STORE_INTERVAL_COUNT,
                                 1 + checkpoint.bytes().length / CHECKPOINT_BYTES_PER_INTERVAL);
             }
+=======
+>>>>>>> parent of e2be1b02 (Log a large checkpoint of disputes less often)
         }
         if (round.storesState()) {
             lastStoreNanos = loop.getNanoTime();
