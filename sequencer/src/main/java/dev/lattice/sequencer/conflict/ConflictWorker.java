@@ -280,15 +280,6 @@ final class ConflictWorker implements DocumentLog.Listener {
                 return;
             }
             document.appendRecord(record);
-<<<<<<< HEAD
-            if (record instanceof LogRecord.DisputeCheckpoint checkpoint) {
-                storeIntervalNanos = STORE_INTERVAL_NANOS
-                        * Math.min(
-                                MAX_STORE_INTERVAL_COUNT,
-                                1 + checkpoint.bytes().length / CHECKPOINT_BYTES_PER_INTERVAL);
-            }
-=======
->>>>>>> parent of e2be1b02 (Log a large checkpoint of disputes less often)
         }
         if (round.storesState()) {
             lastStoreNanos = loop.getNanoTime();
