@@ -78,3 +78,9 @@ and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most c
 - The simulator required that a restored machine is never verified below what it acknowledged. That was a side effect of the writes that are gone, so it now accepts a position that a delegate has stored.
 
 Nothing was deleted. The coordinators' rule is the fallback, and the peers' reports still expose an old disk at a start.
+
+## A loss that a review found
+
+A second reader, a model, compared the code with the Spin model. The model's withdrawal publishes the position that the fenced delegate holds; the code published the owner's own.
+An owner that resumed from a memory snapshot, with a committed entry still unsynced in its tail, withdrew with the earlier position, and a takeover with the absent replica then lost that entry.
+The owner now publishes the later of the two, and `DelegationTest` has the schedule. The 10,000 random rollback seeds had missed it.

@@ -247,6 +247,29 @@ class DelegationTest {
         assertShardWaitsFor(follower);
     }
 
+    /** The snapshot has the entry only in memory, and the resumed owner closes the delegation before it syncs that entry. */
+    @Test
+    void resumedOwnerWithdrawsDelegationWithCommitOfDelegate() {
+        removeReplica();
+        assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.waitUntil("the commit", () -> cluster.getHistory(0).getEntryCount() == 1);
+        cluster.getNodes().forEach(TestNode::kill);
+        delegates.forEach(TestNode::start);
+        cluster.runFor(STEP);
+
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        owner.getDisk().setStalled(true);
+        cluster.runFor(STEP);
+        owner.kill();
+        owner.getDisk().setStalled(false);
+        owner.start();
+        absent.start();
+
+        assertShardWaitsFor(follower);
+    }
+
     @Test
     void delegatesFenceOwnerThatFollowerWithForgottenPromiseAccepts() {
         cluster.isolateNode(absent);

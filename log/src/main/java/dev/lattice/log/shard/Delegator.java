@@ -169,7 +169,8 @@ final class Delegator {
                 || !getDelegation().isWitnessedBy(peer.getNodeId(), reply.firstIncarnation())) {
             return;
         }
-        services.network().getWitness().withdrawDelegation(getDelegation(), sentCommit);
+        // An owner that has resumed from a snapshot has forgotten the commits that it has sent since.
+        services.network().getWitness().withdrawDelegation(getDelegation(), sentCommit.selectLater(reply.commit()));
         phase = Phase.CLOSED;
         inSyncMembers = List.of();
         delegates = List.of();
