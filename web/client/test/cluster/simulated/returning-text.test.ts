@@ -79,6 +79,21 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
     ["alice [250|300]", "bob cut 300 [days.]", "bob paste []End", "alice undo"],
     "250",
   ],
+  [
+    "the undo of a cut, after its user has restored a version without that text",
+    ["alice cut [Terms\n]", "alice restore 1", "alice restore 2", "alice undo"],
+    "Terms",
+  ],
+  [
+    "an offline paste, while its user restores a version without that text",
+    [
+      "alice cut [valid ]",
+      "alice restore 1",
+      ["alice disconnect", "alice paste []End", "alice restore 2"],
+      "alice reconnect",
+    ],
+    "valid",
+  ],
   ["no undo before a line that another user has added", ["alice Terms[|!]", "bob ![|\nNew]", "alice undo"], null],
 ])("marks %s", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);

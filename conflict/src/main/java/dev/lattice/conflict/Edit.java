@@ -84,6 +84,9 @@ final class Edit {
     @Nullable
     Edit undoneChoice;
 
+    /** The oldest version that its sources name. */
+    long sourceSeq = Long.MAX_VALUE;
+
     /** The latest declared form. */
     @Nullable
     Action action;

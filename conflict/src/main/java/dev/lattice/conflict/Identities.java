@@ -52,6 +52,7 @@ final class Identities {
             addNewIds(offset);
             IdList ids = window.resolveAddress(source.address(), edit.client);
             if (ids != null) {
+                edit.sourceSeq = Math.min(edit.sourceSeq, source.address().seq());
                 addSource(ids, source.isCopy(), readableSeq);
             } else if (source.address().seq() < window.baseSeq && !source.isCopy()) {
                 unresolved.addRun(Window.createId(edit.seq, offset), Window.createId(edit.seq, end));

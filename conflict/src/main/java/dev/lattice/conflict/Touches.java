@@ -157,10 +157,23 @@ final class Touches {
     }
 
     /** A user who cuts in one tab and pastes in another needs no time to see the cut. */
-    private static boolean isOwnCut(Hunk rival, Hunk hunk) {
+    private boolean isOwnCut(Hunk rival, Hunk hunk) {
         return hunk.hasReturned()
                 && rival.getEdit().client.user().equals(hunk.getEdit().client.user())
-                && rival.removed.containsAll(hunk.inserted);
+                && rival.removed.containsAll(hunk.inserted)
+                && !isDeletedByOwnClient(hunk);
+    }
+
+    /** Returns whether the client of {@code hunk} has itself deleted the returning text since its source version. */
+    private boolean isDeletedByOwnClient(Hunk hunk) {
+        long sourceSeq = hunk.getEdit().sourceSeq;
+        for (Edit edit = hunk.getEdit(); edit != null && edit.seq > sourceSeq; edit = edit.previousOwnEdit) {
+            window.work.addUnits(1);
+            if (edit.action != null && edit.action.removed().overlaps(hunk.inserted)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Hunk redactRival(Hunk rival, Action action) {
