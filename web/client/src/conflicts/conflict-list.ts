@@ -14,8 +14,8 @@ import { advanceMark, transformMark, type Mark, type MarkChanges } from "./mark.
 interface ListedMark extends Mark {
   /** The version in which the owner last reported it. */
   readonly marksSeq: number;
-  /** The text of the last wordings that it had. The user may need several keys to reach one. */
-  readonly wordingTexts: readonly string[];
+  /** The texts of the last wordings that it offered, and since when. The user may need several keys to reach one. */
+  offerTimesByText: ReadonlyMap<string, number>;
 }
 
 /** What this user's edits have done to a passage, until the owner reports a version that has them. */
@@ -101,22 +101,27 @@ export class ConflictList {
     return { conflictId: id, marksSeq: this.#marks.get(id)!.marksSeq, index: start, length: end - start };
   }
 
-  /** Returns the conflicts in which `edit` deletes, or which it turns into a wording. Call it before the copy applies `edit`. */
-  findTouchedConflicts(edit: Edit): TouchedConflict[] {
+  /**
+   * Returns the conflicts in which `edit` deletes, or which it turns into a wording that was offered `minOfferMillis` ago or
+   * earlier. Call it before the copy applies `edit`.
+   */
+  findTouchedConflicts(edit: Edit, minOfferMillis = 0): TouchedConflict[] {
     const touched: TouchedConflict[] = [];
     if (this.#marks.size === 0) return touched;
     const hunks = getHunks(edit);
     for (const mark of this.#marks.values()) {
       // Typing can only reach a wording, so it need not bring the other marks up to date.
-      if (edit.deletedLength === 0 && mark.wordingTexts.length === 0) continue;
+      if (edit.deletedLength === 0 && mark.offerTimesByText.size === 0) continue;
       const range = this.#getLocalRange(mark);
       const changingHunks = hunks.filter(({ from, to }) => from < range.end && to > range.start);
       if (changingHunks.length === 0) continue;
       const result = { ...range };
       transformMark(result, edit);
-      const isWording = mark.wordingTexts.includes(
+      const offerTimeMillis = mark.offerTimesByText.get(
         getRunText(readEditedRange(edit, this.#copy.readRange, result.start, result.end)),
       );
+      const isWording =
+        offerTimeMillis !== undefined && this.#state.runtime.getTimeMillis() - offerTimeMillis >= minOfferMillis;
       touched.push({
         id: mark.id,
         text: this.#readText(range),
@@ -201,8 +206,7 @@ export class ConflictList {
         const newUsers = mark.users.filter((other) => !knownUsers.includes(other));
         if (newUsers.length > 0) this.#overlapUsers.set(mark.id, newUsers.findLast((other) => other !== user) ?? user);
       }
-      const texts = this.#listOtherWordingTexts(mark);
-      return { ...mark, marksSeq: seq, wordingTexts: texts.length > 0 ? texts : (previous?.wordingTexts ?? []) };
+      return { ...mark, marksSeq: seq, offerTimesByText: previous?.offerTimesByText ?? new Map() };
     });
     for (const id of removedIds ?? [...this.#marks.keys()]) this.#marks.delete(id);
     for (const mark of listedMarks) this.#marks.set(mark.id, mark);
@@ -210,7 +214,16 @@ export class ConflictList {
       if ((this.#marks.get(id)?.marksSeq ?? Infinity) >= ownChange.seq && !this.exchange.isDismissing(id))
         this.#ownChanges.delete(id);
     }
+    for (const mark of listedMarks) this.#recordOffers(mark);
     this.#reportChange();
+  }
+
+  /** Wordings that this user's own change hides are not offered. */
+  #recordOffers(mark: ListedMark): void {
+    const texts = this.#listOtherWordingTexts(mark);
+    if (texts.length === 0 || (this.#ownChanges.has(mark.id) && !this.findConflict(mark.id)?.wordings.length)) return;
+    const nowMillis = this.#state.runtime.getTimeMillis();
+    mark.offerTimesByText = new Map(texts.map((text) => [text, mark.offerTimesByText.get(text) ?? nowMillis]));
   }
 
   /** An edit that merely returns to the merged text decides nothing, even if that is a wording. */

@@ -1,7 +1,7 @@
 import { findPartitionIndex } from "../util/binary-search.js";
 
 /** A user can have reacted to an entry that was displayed this long ago. */
-const REACTION_MILLIS = 1000;
+export const REACTION_MILLIS = 1000;
 /** A run of keys ignores at most this much of the past, which bounds what the owner must compare it with. */
 const MAX_RUN_MILLIS = 10_000;
 /** Entries within this interval count as displayed together, at the time of the last. */

@@ -6,19 +6,27 @@ import { AddressReader, listDeletedRanges, type LocatedEdit } from "./addresses.
 /** A run of typing ends after this long without a keystroke. */
 export const TYPING_PAUSE_MILLIS = 2000;
 
+/** The range is the result of its last key. */
+interface Run {
+  start: number;
+  end: number;
+  readonly seenSeq: number;
+  readonly firstKeyMillis: number;
+  readonly lastKeyMillis: number;
+}
+
 /** What the next key continues: the run of the previous one, and the caret. All indexes are in the local copy. */
 export class TypingContext {
-  /** The result of the last key. */
-  #run: { start: number; end: number; readonly seenSeq: number; readonly timeMillis: number } | null = null;
+  #run: Run | null = null;
   #caretIndex: number | null = null;
   /** The character before the caret that another client has deleted. */
   #lostNeighbor: Address | null = null;
 
-  /** Returns the `seenSeq` of the run that `edit` continues, if any. */
-  findRunSeenSeq(edit: Edit, nowMillis: number): number | undefined {
+  /** Returns the run that `edit` continues, if any. */
+  findRun(edit: Edit, nowMillis: number): Readonly<Run> | undefined {
     const run = this.#run;
-    if (run === null || nowMillis - run.timeMillis >= TYPING_PAUSE_MILLIS || !changesText(edit)) return undefined;
-    return edit.index <= run.end && run.start <= edit.index + edit.baseLength ? run.seenSeq : undefined;
+    if (run === null || nowMillis - run.lastKeyMillis >= TYPING_PAUSE_MILLIS || !changesText(edit)) return undefined;
+    return edit.index <= run.end && run.start <= edit.index + edit.baseLength ? run : undefined;
   }
 
   /** Returns the character before the caret that was deleted after `seenSeq`, if `edit` is at the caret. */
@@ -31,11 +39,13 @@ export class TypingContext {
   /** @param seenSeq null for an edit that starts no run, such as an undo */
   handleLocalEdit(edit: Edit, seenSeq: number | null, nowMillis: number): void {
     if (edit.isEmpty) return;
+    const firstKeyMillis = this.findRun(edit, nowMillis)?.firstKeyMillis ?? nowMillis;
     this.#run = this.#lostNeighbor = null;
     if (!changesText(edit)) return;
     const end = edit.index + edit.baseLength + edit.lengthChange;
     this.#caretIndex = end;
-    if (seenSeq !== null && isOneHunk(edit)) this.#run = { start: edit.index, end, seenSeq, timeMillis: nowMillis };
+    if (seenSeq !== null && isOneHunk(edit))
+      this.#run = { start: edit.index, end, seenSeq, firstKeyMillis, lastKeyMillis: nowMillis };
   }
 
   moveCaret(index: number): void {

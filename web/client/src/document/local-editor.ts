@@ -3,7 +3,7 @@ import type { ConflictList, TouchedConflict } from "../conflicts/conflict-list.j
 import { locateEarlierRange, type LocatedEdit } from "../declarations/addresses.js";
 import { hasReferences } from "../declarations/declare-edit.js";
 import { examineRebase, locateChange } from "../declarations/rebased-edit.js";
-import { SeenEntries } from "../declarations/seen-entries.js";
+import { REACTION_MILLIS, SeenEntries } from "../declarations/seen-entries.js";
 import { encodeCapture, resolveSources, type CaptureContext } from "../declarations/source-capture.js";
 import { TypingContext } from "../declarations/typing-context.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
@@ -69,10 +69,12 @@ export class LocalEditor {
     const rebase = rebased && examineRebase(rebased, this.#lastEditSeq);
     const { screen, markedRanges, maxSeenSeq = Infinity } = rebase ?? {};
     const nowMillis = this.#getTimeMillis();
-    const runSeenSeq = source ? undefined : this.typing.findRunSeenSeq(edit, nowMillis);
-    const seenSeq = Math.min(this.#seenEntries.getSeenSeq(nowMillis, runSeenSeq), maxSeenSeq);
+    const run = source ? undefined : this.typing.findRun(edit, nowMillis);
+    const seenSeq = Math.min(this.#seenEntries.getSeenSeq(nowMillis, run?.seenSeq), maxSeenSeq);
+    // A key is no reaction to a wording that has only just appeared during its run.
+    const minOfferMillis = run ? Math.min(nowMillis - run.firstKeyMillis, REACTION_MILLIS) : 0;
     // Conflicts and the caret are in the local copy, which an earlier screen differs from.
-    const touched = screen ? [] : this.#conflicts.findTouchedConflicts(edit);
+    const touched = screen ? [] : this.#conflicts.findTouchedConflicts(edit, minOfferMillis);
     const lostNeighbor = screen ? undefined : this.typing.findLostNeighbor(edit, seenSeq);
     const dismissals = touched.flatMap(({ dismissal }) => dismissal ?? []);
     const references = { sources, lostNeighbor, dismissals, markedRanges };

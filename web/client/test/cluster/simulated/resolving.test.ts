@@ -149,6 +149,25 @@ it("a script resolves a conflict as soon as it is listed", async () => {
   expect(await scenario.readOutcome()).toEqual({ text: "Pay 300 now.\n", marks: [] });
 });
 
+it.for([
+  { intervalMillis: 150, readingMillis: 0, isMarked: true },
+  { intervalMillis: 400, readingMillis: 0, isMarked: true },
+  { intervalMillis: 1500, readingMillis: 0, isMarked: false },
+  { intervalMillis: 50, readingMillis: 4000, isMarked: false },
+])("a run of keys chooses only a wording that its user has had time to read: %j", async (options) => {
+  const scenario = await Scenario.open("Pay 250 now.\nEnd\n", { latencyMillis: 10 });
+  const { alice, bob, cluster } = scenario;
+  await scenario.runSteps(["bob disconnect", "bob [250|300]"]);
+  void alice.submit(new Delta().retain(4).insert("500").delete(3));
+  await cluster.advanceTime(50);
+  bob.reconnect();
+  while (alice.getConflicts().length === 0) await cluster.advanceTime(10);
+  await cluster.advanceTime(options.readingMillis);
+  await cluster.waitFor(scenario.typeKeys("alice", "Pay 500300".length, "<<<", options.intervalMillis));
+  const { text, marks } = await scenario.readOutcome();
+  expect({ text, isMarked: marks.length > 0 }).toEqual({ text: "Pay 500 now.\nEnd\n", isMarked: options.isMarked });
+});
+
 it("one entry keeps all conflicts", async () => {
   const scenario = await Scenario.open("Pay 250 within 30 days.\n");
   await scenario.mergeOffline(["[250|500]", "[30|60] days"], ["[250|300]", "[30|90] days"]);
