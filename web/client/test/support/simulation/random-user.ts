@@ -14,6 +14,8 @@ interface ExpectedStep {
   readonly seenSeq: number;
   /** The letters that it deletes. */
   letters: string;
+  /** Whether it consists of keys that were typed online. */
+  isOnlineKey: boolean;
   /** The content before it was recorded. */
   readonly oldFragments: Fragments;
 }
@@ -135,7 +137,7 @@ export class RandomUser {
     if (options.undo === "step") this.#openStep = null;
     if (delta.invert(content).ops.length === 0) return;
     void this.document.submit(delta, this.#openStep === null ? { ...options, undo: "step" } : options);
-    this.#recordStep(content, delta, seenSeq);
+    this.#recordStep(content, delta, seenSeq, context.isOnlineKey);
     await this.#recordAction(content, delta, { ...context, seenSeq, dismissed: this.#findWording(conflicts, delta) });
   }
 
@@ -178,12 +180,20 @@ export class RandomUser {
       .filter((letter) => !deleted.includes(letter))
       .join("");
     const { seenSeq, oldFragments } = step;
-    const inverse = { seenSeq, letters: listInsertedText(delta), oldFragments: listFragments(getDeltaText(content)) };
+    const isOnlineKey = step.isOnlineKey && this.document.status !== "offline";
+    const inverse = {
+      seenSeq,
+      isOnlineKey,
+      letters: listInsertedText(delta),
+      oldFragments: listFragments(getDeltaText(content)),
+    };
     this.#stacks[direction === "undo" ? "redo" : "undo"].push(inverse);
     this.caretIndex = 0;
     // Whoever presses Undo expects earlier text, and writes none.
     await this.#recordAction(content, delta, {
       isBlind: true,
+      // Keys that are redone are still a typist's.
+      isOnlineKey: isOnlineKey && direction === "redo",
       seenSeq,
       lostLetters,
       oldFragments,
@@ -239,14 +249,15 @@ export class RandomUser {
     return unseen === undefined ? this.document.seq : unseen.seq - 1;
   }
 
-  #recordStep(content: Delta, delta: Delta, seenSeq: number): void {
+  #recordStep(content: Delta, delta: Delta, seenSeq: number, isOnlineKey = false): void {
     if (this.#openStep === null) {
-      this.#openStep = { seenSeq, letters: "", oldFragments: listFragments(getDeltaText(content)) };
+      this.#openStep = { seenSeq, isOnlineKey, letters: "", oldFragments: listFragments(getDeltaText(content)) };
       this.#stacks.undo.push(this.#openStep);
     }
     const deleted = listInsertedText(delta.invert(content));
     const kept = Array.from(this.#openStep.letters).filter((letter) => !deleted.includes(letter));
     this.#openStep.letters = kept.join("") + listInsertedText(delta);
+    this.#openStep.isOnlineKey &&= isOnlineKey;
     this.#stacks.redo = [];
   }
 

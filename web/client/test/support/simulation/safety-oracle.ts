@@ -31,6 +31,7 @@ export interface Action {
   readonly writtenKeys: readonly string[];
   readonly events: readonly LetterEvent[];
   readonly dismissedLetters: string;
+  readonly isChoice: boolean;
 }
 
 export interface ActionContext {
@@ -92,11 +93,23 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
   const returned = new Set(events.flatMap(({ kind, letter }) => (kind === "return" ? letter : [])));
   const beforeFragments = listFragments(before.text);
   const { dismissed = { start: 0, end: 0 }, oldFragments, seenSeq, screenSeq, isOnlineKey = false } = context;
+  const sourceIndexes = applyToValues(
+    Array.from(before.text, (_, index) => index),
+    delta,
+    -1,
+  );
+  // Spaces are no tags, so an equal fragment is the old one only if it has the same spaces.
+  const isUnchanged = (old: Range | undefined, { start, end }: Range) =>
+    old !== undefined &&
+    Array.from(after.text.slice(start, end)).every(
+      (character, offset) => character !== " " || sourceIndexes[start + offset] === start + offset + old.end - end,
+    );
   const writtenKeys: string[] = [];
   for (const [key, { start, end }] of listFragments(after.text)) {
     const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
     const isOld =
-      beforeFragments.has(key) || (oldFragments?.has(key) && letters.every((letter) => returned.has(letter)));
+      isUnchanged(beforeFragments.get(key), { start, end }) ||
+      (oldFragments?.has(key) && letters.every((letter) => returned.has(letter)));
     const isSeen = letters.every((letter) => !before.text.includes(letter) || context.isSeen(letter));
     const isDismissed = context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end;
     if ((!isOld && isSeen && !context.isBlind) || isDismissed) writtenKeys.push(key);
@@ -118,6 +131,7 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     writtenKeys,
     events,
     dismissedLetters: after.text.slice(dismissed.start, dismissed.end),
+    isChoice: context.dismissed !== undefined,
   };
 }
 
@@ -197,7 +211,8 @@ export class SafetyOracle {
     // Composition keeps only the last format of a letter.
     const formats = actions.flatMap(({ events }) => events.filter(({ kind }) => kind === "format"));
     const lastFormats = new Map(formats.map((event) => [event.letter, event]));
-    for (const { seenSeq, screenSeq, writtenKeys, events, dismissedLetters, cutterId } of actions) {
+    for (const action of actions) {
+      const { screenSeq, writtenKeys, events, dismissedLetters } = action;
       for (const key of writtenKeys) this.#writtenKeys.add(key);
       for (const letter of dismissedLetters) {
         if ((this.#faultsByLetter.get(letter)?.seq ?? Infinity) <= screenSeq) this.#faultsByLetter.delete(letter);
@@ -205,7 +220,7 @@ export class SafetyOracle {
       }
       for (const event of events) {
         if (event.kind !== "format" || lastFormats.get(event.letter) === event)
-          this.#recordEvent(event, seq, clientId, seenSeq, cutterId);
+          this.#recordEvent(event, seq, clientId, action, text);
       }
     }
   }
@@ -231,10 +246,14 @@ export class SafetyOracle {
     return faults;
   }
 
-  #recordEvent(event: LetterEvent, seq: number, clientId: string, seenSeq: number, cutterId?: string): void {
+  #recordEvent(event: LetterEvent, seq: number, clientId: string, action: Action, text: string): void {
+    const { seenSeq, screenSeq, cutterId, isChoice } = action;
+    const isDeletedByChoice = isChoice && event.kind === "deletion" && !text.includes(event.letter);
     const earlier = this.#eventsByLetter.get(event.letter) ?? [];
     for (const other of earlier) {
       if (other.clientId === clientId || other.clientId === cutterId || other.seq <= seenSeq) continue;
+      // A return does not revert the later choice that deletes the letter from its author's screen.
+      if (isDeletedByChoice && other.event.kind === "return" && other.seq <= screenSeq) continue;
       const fault = findFault(event, other.event) ?? findFault(other.event, event);
       if (fault !== null) this.#faultsByLetter.set(fault.letter, { reason: fault.reason, seq });
     }
