@@ -104,10 +104,23 @@ Failed: letting any three keys end the fault of a space. That also ended the mar
 | 500077 | A word that another user had cut counted as not deleted once it was pasted elsewhere | It does unless it is back at its position |
 | 507289 | The undo of an Enter counted as a key, which may meet an unseen newline | Only a key that inserts may |
 
-| Open seeds | Miss |
+Three of the other nine (504673, 504812, 504821) no longer missed on the final build. Two were faults of the product:
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 505589 | Any deletion by another client of the same user counted as the cut of returning text, so an undo reverted that user's restore | It is no such cut if the returning client has itself deleted the text since its source version |
+| 507192 | Repeated Backspaces against a typist reached a wording that had arrived 0.1 s before and was never displayed. The SDK declared a choice, which ended the whole conflict | A wording counts once it was offered. A run of keys needs that for a second, or since before its first key |
+
+Not chosen for 507192: comparing the mark's version with the key's `seenSeq`. A script that edits a passage into a wording at once would end no conflict, and neither would a typist until a pause of 2 s.
+
+In four, the oracle asked for more than the guarantee:
+
+| Seeds | Correction of the oracle |
 |---|---|
-| 505589, 507773 | A deleted character returns. Cause not established |
-| 504673, 504812, 504821, 506320, 507192, 507672 | Three adjacent characters that nobody wrote. Causes not established |
-| 502360, and 30036729 of the Java search with failovers | The space between the words of two online typists, one of whom has redone or replaced its own keys. The oracles take those for no keys |
+| 506320, 507672 | A user wrote a triple with another space than that of an equal, unwritten one. The oracle took it for the old triple, and now follows spaces by index |
+| 507773 | A cut chose a wording, and its author pasted the text. The return that had put it on that screen reverts no such choice |
+| 502360 | Keys that are undone and redone online are still a typist's, so the space between two typists' whole words is written |
+
+Seed 30036729 of the Java search with failovers resembles 502360, and was not examined.
 
 At feature level 4, about 1 of 1,400 simulator schedules gives a new owner other conflicts than one detector of the whole log. See [the worker's entry](conflict-worker.md#open).
