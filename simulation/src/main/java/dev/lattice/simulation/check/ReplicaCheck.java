@@ -34,6 +34,9 @@ public final class ReplicaCheck {
 
     public void recordState(ReplicaState newState) {
         state = newState;
+        if (!newState.isVerified()) {
+            delegatedAtRollback = LogPosition.START;
+        }
         highestPromise = Math.max(highestPromise, newState.promisedEpoch());
     }
 
