@@ -256,3 +256,39 @@ About 200 of their rows ran against the new code, in both log orders and on five
 | `StoredMarkTest` (new) | Two users instead of four, and a wider mark at level 4, since a crowd's mark covers adjacent words. With four users the later collision is still marked |
 | `NegotiationTest`, `LatticeClientTest`, `OriginalReportTest` | Deleted with announcements and empty edits |
 | `StoredFormatTest`, `RandomDocumentLog`, `DeletionTest`, `ArchitectureTest`, the SDK's fakes and seeds, and files that only gained lines | As strict |
+
+## Second reading of the changes since `54c0a292`
+
+A model that wrote none of them read the changed fault tests, oracles and load generator. A verdict is from reading unless it reports a run. It judged the changed tests of DOCX, history, presence and the editor only by their authors' lists.
+
+### The commit rule with delegates
+
+**One schedule lost an acknowledged edit.** In `log.pml`, the write that closes a delegation stores the delegate's position. `Delegator` stored the owner's last sent position, which a snapshot rolls back.
+An owner that resumed with the entry in memory passed the rollback check, withdrew the delegation with the old position, and crashed before its fsync. It then formed a quorum with the absent replica.
+"Withdraw a delegation with the position that its delegate holds" fixes that, with a scripted test.
+
+The model has no unsynced writes, and `RandomRollbackTest` stalls no disk. A variant of that test appended just before the snapshot, then stalled and killed the restored node. It lost an entry in 3 of 2,500 seeds before the fix, and in none of 10,000 after it. It was not kept.
+The reader found no loss in the other differences from the model. With the fix, 500 rollback schedules of the simulator pass.
+
+### Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReplicaCheck` | A restored replica may stay verified below a position that a delegate holds | The new rule requires it, but it was **weaker than needed**: the exemption never ended. It now ends once the replica is unverified |
+| `CommitCheck`, `RollbackSchedule`, `SeedSearchTest`, `EditGenerator`, `IntentCheck` | Delegates, and structured pastes | Stricter. U+FFFC is no unique character, so only the comparison of copies covers it |
+| `DelegationTest.withdrawnDelegation…` | Reads the stored record instead of restoring a replica | It requires a position, but not its value. The new scripted test requires the outcome |
+| The model's `two-delegations` and `long-delegation` | Only the first owner delegates, and one given node resumes | Narrower, because [the wider search did not end](delegates.md). `any-delegation` and the earlier instances are unchanged |
+| `SiteTest`, slow or lossy links | Either site may yield, with one gateway or both | Right for loss, and the latency bounds remain. **Weaker than needed** for the three cases of delay alone: in a run, the old assertions passed |
+| `SiteTest`, overload at 100 ms | 4 new connections instead of 1 | **Raised after a failure** at 2, whose cause was not identified. It is no promise, and the defect's 33 still fail |
+| `PortedConflictScenarioTest` | Two expected failures of level 4 were deleted | **Neither was fixed,** and level 4 is supported. The README now lists them, but they have no test |
+| Java oracle | An edit of one new character is a key | Sound. A word that nobody wrote is still a fault |
+| SDK oracle: unseen spaces, the last format, redone keys | Follow the Java oracle or a documented rule | Sound |
+| SDK oracle: a fragment with other spaces; a choice that deletes returned text | The user wrote it | Narrow: the first needs every letter to be seen, the second a return that was on the screen |
+| SDK oracle: duplicates | One marked copy suffices | Weaker. A freeze still fails, but a user who keeps that copy is not shown the other |
+| SDK oracle: a paste from another tab | Has all fragments that the cutting tab wrote | Wider than the cut. Letters are unique, so it hardly matches other text |
+| Load generator | Polls once a millisecond, and warms up against its own cluster | No check or measured interval changed, and the wait counts as latency. It lowers the servers' CPU, so compare releases with [one generator](load-generator.md#polling) |
+| `rolling-restart` | 180 s instead of 90 s | Needed for the nodes' warm-up. The same restarts are half the share of its samples, so its p99 is not comparable with earlier runs |
+| `run-suite.sh` | No warm-up, except in `closing-call` | The former local default. So the fault suites do not test a restart with the new default |
+| `FanOutTest`, `BatchDelayTest`, `sending-policy.json`, `gateway-probe.test.ts` | Other intervals | They follow deliberate changes, and are still exact. A silent gateway is left within the same 1 s |
+| `DocumentCheckerTest`, `BackupTest`, `StoreSalvageTest`, both `FairShareTest`s, `StoredFormatTest` | Other setups | As strict |
+| Tests of levels 1 to 3 | Deleted, or moved to level 4 | Deleted with their code |
