@@ -11,7 +11,7 @@ reader got the start and the end of an output in which every suite printed its w
 |---|---|---|
 | Two stages, all suites on all cores (before) | 650 to 880 s | A suite's speed depends on what runs beside it |
 | One suite after another | About 30 minutes, the sum of their times | Not tried. Most suites wait on timers and leave the machine idle |
-| Fixed cores for each suite, longest first | About 13 minutes, computed from the build and the suites' 20,000 core-seconds; not measured | Chosen |
+| Fixed cores for each suite, longest first | 701 s in a fresh clone, and 1,056 s at a load average of 160 | Chosen |
 
 - The scheduler is a loop in `scripts/test.sh` over a table of cores and durations. It does not let a small suite pass a large one that waits, since
   nearly all ask for four cores. Finished suites report through a FIFO, because bash's `wait -n` can miss a job that a signal has ended.
@@ -69,5 +69,10 @@ a slow test misses it. The wordings had replaced it in 12 of 24 trials.
 | `ReleaseFixtureTest` with `24faa12`: five versions instead of three | The new test was wrong. The list is computed, and has kept the draft before a restore since 0.2.0. Every version that the release listed must still be there |
 | Three tests of `user-interface.test.ts` in a run with pauses | The cluster's directory was deleted by mistake during that run |
 | Five trials of a temporary copy of the test above | It ran cases concurrently, which Vitest's global `expect.poll` does not support. Four logs show that; the fifth was not kept |
+| `upgrade` again, at the same step | The deletion of the code for levels below 4 took that fix with it. It is back |
+| Two tests of `StoredFormatTest` | They still expected a stored cluster to stay at level 1 |
+| `DeploymentFilesTest` | A new HAProxy option was missing from the Kubernetes copy |
+| A lossy case of `SiteTest` | The test named the site that yields, which depends on who notices the losses first |
+| Five seeds of `SeedSearchTest`, and `CellTest` | Disputes were logged every 5 s instead of every second. That change was reverted |
 
-Every suite has run once on the scheduler, on a busy machine. Of `java-cli`, only the corrected test ran again. Only `conformance` and `release` have passed three times in a row. No whole run has been timed, on 32 cores or on 2.
+No whole run has been timed on 2 cores.

@@ -88,13 +88,13 @@ class SiteTest {
         });
 
         assertRecoversAfterPause(Duration.ofSeconds(1));
-        // Which end yields depends on which sequencer notices the losses first.
-        int yieldingSite = listOwningSites().contains(firstSite) ? secondSite : firstSite;
+        // With losses, which end yields depends on which sequencer notices the losses first.
+        int yieldingSite = lossProbability == 0 || listOwningSites().contains(firstSite) ? secondSite : firstSite;
         assertThat(listOwningSites()).hasSize(2).doesNotContain(yieldingSite);
         assertThat(run.cluster.getGateways().stream()
                         .filter(GatewayHost::isDegraded)
                         .map(Host::getName))
-                .isNotEmpty()
+                .hasSizeBetween(lossProbability == 0 ? 2 : 1, 2)
                 .isSubsetOf(listHosts(yieldingSite));
     }
 
