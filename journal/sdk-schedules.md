@@ -121,6 +121,8 @@ In four, the oracle asked for more than the guarantee:
 | 507773 | A cut chose a wording, and its author pasted the text. The return that had put it on that screen reverts no such choice |
 | 502360 | Keys that are undone and redone online are still a typist's, so the space between two typists' whole words is written |
 
+With these changes, seeds 600,001 to 616,000 had no miss, with 2,558 failovers and 17,837 versions with a fault. Of 8,788 final conflicts, 23% covered no fault that the oracle knows. Two faults of the product in the 16,000 before suggest that rarer ones remain.
+
 Seed 30036729 of the Java search with failovers resembles 502360, and was not examined.
 
 At feature level 4, about 1 of 1,400 simulator schedules gives a new owner other conflicts than one detector of the whole log. See [the worker's entry](conflict-worker.md#open).
