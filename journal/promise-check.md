@@ -403,3 +403,29 @@ incomplete, and with only such sequencers the command fails and says why. While 
 | The simulator's HTTP caller | Avoids the failed zone | Justified: two of its own timeouts of 2 s use up the bound. With both changes undone, 3 of 1,200 zone seeds failed, one of them above level 1. The Limits now name HTTP callers |
 | The simulator's zone faults | Only at the highest level | **Weaker.** Level 1 runs again, with the idle readers' 8 s when the zone is silent |
 | The SDK's `proxies.test.ts`, `cluster.test.ts`; `FakeSequencer` | 500 clients without the counting relays; waits for both copies; converts off its loop | As strict: the same assertions |
+
+## Check of delegates, the archive and masked history
+
+A model that wrote none of the product recorded SDK and HTTP clients under faults, and checked the record against guarantees.md, safety.md and archive.md. Every cluster shared
+five overloaded cores, so **no latency bound was judged**. The faults were random and unseeded. **No run found a lost, duplicated or reordered edit, or a wrong answer.**
+
+A *scenario* stops one replica until its owner delegates. It then stops all coordinators, a delegate and a second replica; or it returns an in-sync replica or a delegate to a snapshot
+with its crash marker, or to an old or empty disk, while the third replica is stopped, sometimes during a drain. The other faults are overlapping kills, pauses, partitions and lost disks.
+
+| Commit | Sequencers | Scenarios | Other faults | Entries | Deliveries | Violations | Oldest write missing after a restore |
+|---|---|---|---|---|---|---|---|
+| 2def8ead | 5 | 4 | 11 | 11,877 | 94,517 | 92, all from the outdated checker | 1.6 s |
+| 5f74d50d | 6 in three zones | 6 | 22 | 19,223 | 149,006 | 0 | 1.4 s |
+| 013cf7bb | 5, with 97 shard copies | 6 | 24 | 11,267 | 90,193 | 0 | No archive |
+| 013cf7bb | 5 | 0 | 5 | 1,681 | 6,214 | 0 | 0.6 s, with the coordinators down for the last 25 s |
+| 75771d79 | 5 | 4 | 11 | 8,138 | 62,978 | 0 | 0.9 s |
+| 75771d79 | 5, snapshots only | 2 | 0 | 2,314 | 18,326 | 0 | No archive |
+
+- **The outdated checker** deleted frozen documents without `frozenSeq` (47 reports) and knew no placeholders (45). It now accepts `*` only in an entry that precedes the token, and still compares copies exactly.
+- **Without coordinators** and one sequencer, 120 of 120 probes read and edited their document.
+- **Each restore** followed the destruction of a loaded cluster. Logs were prefixes of the record. Deletions, freezes, conflicts, names, revocations and ten imported Word files survived. `--document` with `--time` was exact in all four, and a whole cluster's `--time` in the first.
+- **One room of 64 clients,** half on the SDK of 0.4.0, had slow links, pastes and offline editors without the history permission. With TLS (2def8ead) and without (013cf7bb), all copies converged: 9,852 edits, 34,010 masked deliveries, and no stored placeholder.
+- **A stopped cluster of 0.4.0** gave the same 400 answers on 2def8ead, at levels 4 and 5. Within 13 minutes the sequencers' files, with zstd frames decompressed, had the text of 0 of 80 deleted documents and of 80 of 80 others.
+
+One coordinator logged a ZooKeeper digest mismatch once, for a transaction made while it copied the leader's database. A fuzzy snapshot is the likely cause; that was not confirmed.
+Not checked: S3, a process that resumes from a snapshot, unsynced writes, cells, and whether the scenarios detect a deliberately broken delegation rule.
