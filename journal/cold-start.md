@@ -97,4 +97,4 @@ peer-bench on `e7fecbf`, alternating with 0.2.0: an idle machine of 32 AMD EPYC 
 
 The room takes under half the CPU, for up to 8 ms more at p99. At 40,000 edits/s the p99 varies less, but each run's median is above that of its neighbor on 0.2.0.
 
-The first seconds also decide [a quarter of the peak](../docs/performance.md#a-quarter-of-the-peak): p99 was 410 ms with the warm-up at 4.9 keys/s per typist, and over 1 s with five times as many slower typists.
+The first seconds also decide [a quarter of the peak](performance-0.3.0.md#a-quarter-of-the-peak): p99 was 410 ms with the warm-up at 4.9 keys/s per typist, and over 1 s with five times as many slower typists.

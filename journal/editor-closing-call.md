@@ -88,4 +88,4 @@ One run of `closing-call` for each size, 45 s after a warm-up of 10 s, on the sh
 The targets are not shown to be met. A frame that has edits still takes longer than the display's 16.7 ms, so the thread stays busy. With frames under that, the wait
 would be at most four of them, or about 80 ms with the servers. What remains is spread evenly: paint and commit 17%, style and layout 20%, ProseMirror's update 7%, composing the buffer 4.5%, the carets 4.6% and the SDK 4%.
 
-[Three later runs](../docs/performance.md#a-short-closing-call) on a machine without other jobs met the target in 1,000,000 characters each time. In 300,000 only the run in which the host withheld the least CPU met it.
+[Three later runs](performance-0.3.0.md#a-short-closing-call) on a machine without other jobs met the target in 1,000,000 characters each time. In 300,000 only the run in which the host withheld the least CPU met it.

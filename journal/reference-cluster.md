@@ -3,7 +3,7 @@
 ## Problem
 
 The work on lost zones, stalls, presence and batching was measured on one machine. Its targets are stated for the reference cluster, where the network sets the latency. The machine time allowed that cluster
-for 27 minutes, so the runs were scripted as one sequence and rehearsed on 18 small machines. The figures are in [performance](../docs/performance.md#a-cluster-at-peak-load), and the reports in `bench/results/cluster`.
+for 27 minutes, so the runs were scripted as one sequence and rehearsed on 18 small machines. The figures are in [performance](performance-0.3.0.md#a-cluster-at-peak-load), and the reports in `bench/results/cluster`.
 
 ## Method
 

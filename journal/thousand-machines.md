@@ -6,7 +6,7 @@ Two releases had no valid run of this size. The [first attempt](peak-on-real-mac
 for 25 minutes, of which its start takes 11, so every step was scripted and rehearsed first.
 
 The build was the servers of `f04f6c4` (0.2.0) with only the version number raised, and its load generator with the commit "Prepare the benchmark's leader for hundreds of generators". It sends no presence.
-The reports are in `bench/results/cluster`, and the figures in [performance](../docs/performance.md#1000-machines).
+The reports are in `bench/results/cluster`, and the figures in [performance](performance-0.3.0.md#1000-machines).
 
 ## The planned layout would have been invalid
 

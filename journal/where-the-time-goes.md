@@ -62,3 +62,20 @@ The sequencers' read threads took 0.30 to 0.38 cores each, and read 8 to 12 entr
 ## Wrong guess
 
 I expected the distance to add its 95 ms to the 41 to 48 of one site. The median rose by 140 to 150 ms instead. These runs do not separate TLS, the heartbeats, three cores instead of four, and the tunnel's cost of delaying packets.
+
+## CPU by thread
+
+Cores in user mode plus the kernel, from `/proc` over 18 steady seconds of [a quarter of the peak](../docs/performance.md#a-quarter-of-the-peak) on one machine. "Before" is 0.4.0, and "after" is `59101a2a`.
+The first two columns are the last of three alternating pairs, which the host disturbed least: it withheld 170 CPU seconds before, and 1 after. The others are one run each.
+
+| Threads | Before | After | After, with TLS | After, in three sites (invalid run) |
+|---|---|---|---|---|
+| Gateways' event loops | 1.43 + 3.26 | 1.13 + 1.86 | 2.40 + 2.39 | 2.12 + 2.78 |
+| Gateways' TLS handshakes | | | 0.45 + 0.07 | 0.27 + 0.04 |
+| Sequencers' event loops | 0.84 + 0.36 | 0.58 + 0.17 | 0.84 + 0.22 | 1.13 + 0.45 |
+| Sequencers' reads and conflict checks | 0.54 + 0.03 | **0.75 + 0.04** | 0.89 + 0.04 | 0.95 + 0.13 |
+| Sequencers' collector pauses | 0.26 + 0.04 | **0.42 + 0.03** | 0.50 + 0.03 | 0.41 + 0.03 |
+| Sequencers' journal and apply | 0.21 + 0.16 | 0.18 + 0.10 | 0.19 + 0.13 | 0.22 + 0.25 |
+| All server threads | 8.08 | 5.93 | 9.10 | 9.93 |
+
+The gain is mostly in the gateways' kernel time: heartbeats fell from 54,000 a second to 18,000. Some of it is the host's, since the same build took 2.43 and 3.10 there in its more disturbed runs. The read threads and the collector rose.
