@@ -84,3 +84,5 @@ Nothing was deleted. The coordinators' rule is the fallback, and the peers' repo
 A second reader, a model, compared the code with the Spin model. The model's withdrawal publishes the position that the fenced delegate holds; the code published the owner's own.
 An owner that resumed from a memory snapshot, with a committed entry still unsynced in its tail, withdrew with the earlier position, and a takeover with the absent replica then lost that entry.
 The owner now publishes the later of the two, and `DelegationTest` has the schedule. The 10,000 random rollback seeds had missed it.
+
+With that fix, 16,000 new simulator seeds (2,000 from each of 110,000,000, 110,100,000 and so on) broke no check of the log. Twelve failed `ConflictCheck`, all in clusters that started below feature level 5.
