@@ -20,7 +20,7 @@ export interface ClusterNode {
 }
 
 export interface TokenOptions {
-  role?: "viewer" | "editor" | "admin";
+  role?: "viewer" | "commenter" | "suggester" | "editor" | "admin";
   history?: boolean;
   name?: string;
   document?: string;

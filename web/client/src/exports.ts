@@ -35,3 +35,4 @@ export * from "./layout/table-edits.js";
 export type * from "./storage/edit-store.js";
 export { IndexedDbStore } from "./storage/indexed-db-store.js";
 export type * from "./types.js";
+export { isReadOnlyRole } from "./roles.js";

@@ -68,7 +68,7 @@ export interface SubmitOptions {
 }
 
 export type DocumentStatus = "saved" | "saving" | "offline" | "error";
-export type Role = "viewer" | "editor" | "admin";
+export type Role = "viewer" | "commenter" | "suggester" | "editor" | "admin";
 
 /** A change to the local copy that the application did not make itself. */
 export interface Change {

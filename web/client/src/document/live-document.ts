@@ -27,6 +27,7 @@ import { ParticipantTracker } from "./participant-tracker.js";
 import { createRejection, getInsertedText } from "./rejection.js";
 import { SelectionPublisher } from "./selection-publisher.js";
 import { computeSnapshotChange } from "./snapshot-change.js";
+import { isReadOnlyRole } from "../roles.js";
 
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
@@ -113,7 +114,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   get isEditable(): boolean {
-    return this.error === null && this.role !== "viewer" && this.frozenSeq === null;
+    return this.error === null && !isReadOnlyRole(this.role) && this.frozenSeq === null;
   }
 
   get isRecovering(): boolean {
@@ -263,7 +264,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   validateEdit(delta: DeltaLike): Edit {
     if (this.error !== null) throw this.error;
-    if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
+    if (isReadOnlyRole(this.role))
+      throw new LatticeError("forbidden", `The role "${this.role}" cannot edit ${this.id}`);
     if (this.frozenSeq !== null) throw new LatticeError("document_frozen", `${this.id} is frozen for signing`);
     this.#state.requireCapacity();
     const edit = prepareEdit(delta, this.getLength(), this.#copy.readRange);

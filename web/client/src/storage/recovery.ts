@@ -17,6 +17,7 @@ import { createRandomId } from "../util/random.js";
 import type { AbandonedRecord, EditStore, RecordLock, StoredEdits, StoredMark } from "./edit-store.js";
 import { RecoveredLineFormats } from "./recovered-line-formats.js";
 import type { StoreMonitor } from "./store-monitor.js";
+import { isReadOnlyRole } from "../roles.js";
 
 /** A tab that crashes announces nothing, so the store is polled. */
 const SCAN_INTERVAL_MILLIS = 1000;
@@ -128,7 +129,7 @@ export class Recovery {
       if (record.formatVersion > 4) return;
       const marks = record.generation === this.#listener.generation ? [...(record.marks ?? [])] : [];
       // A later open with the role "editor" can save these edits and marks.
-      if (record.edits.length + marks.length > 0 && this.#listener.role === "viewer") return;
+      if (record.edits.length + marks.length > 0 && isReadOnlyRole(this.#listener.role)) return;
       this.#completions.add(completion.promise);
       const rejections = record.rejections.map(({ code, message, edits }) =>
         createRejection(code, message, toEdits(edits)),

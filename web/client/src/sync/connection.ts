@@ -8,6 +8,7 @@ import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
 import { Inbox, type InboxHandler } from "./inbox.js";
 import type { PendingEdit } from "./sync-state.js";
+import { isReadOnlyRole } from "../roles.js";
 
 const IDLE_INTERVAL_MILLIS = 4000;
 /** The silence that is tolerated beyond the gateway's announced interval. */
@@ -157,7 +158,7 @@ export class Connection implements SocketListener, InboxHandler {
       this.isEstablished = true;
       this.#intervalMillis = message.intervalMillis;
     } else if (message.type === "tokenAccepted") {
-      this.isDowngraded ||= message.role === "viewer";
+      this.isDowngraded ||= isReadOnlyRole(message.role);
     }
     this.#listener.handleMessage(this, message);
   }

@@ -16,6 +16,7 @@ import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
 import type { PendingEdit, SyncState } from "./sync-state.js";
 import type { Upload } from "./upload.js";
+import { isReadOnlyRole } from "../roles.js";
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
@@ -142,8 +143,8 @@ export class Session implements StreamListener {
         this.#state.resumeToken = message.resumeToken;
         break;
       case "tokenAccepted":
-        if ((message.role === "viewer") !== this.#isViewer) {
-          this.#isViewer = message.role === "viewer";
+        if (isReadOnlyRole(message.role) !== this.#isViewer) {
+          this.#isViewer = isReadOnlyRole(message.role);
           this.sender.stop();
           if (this.#snapshot === null) this.#startSender();
         }
@@ -158,7 +159,7 @@ export class Session implements StreamListener {
     if (this.#isStopped) return;
     if (this.#rejection !== null && this.#state.seq >= this.#rejection.lastSeq) this.#applyRejection(this.#rejection);
     else if (this.#hasOnlyUnsentViewerEdits() && this.stream.isConnected) {
-      this.#applyRejection({ code: "forbidden", message: `The token's role has changed to "viewer"` });
+      this.#applyRejection({ code: "forbidden", message: "The token's role no longer permits edits" });
     }
     this.sender.sendEdits();
     this.#listener.handleBatchEnd?.();
@@ -193,7 +194,7 @@ export class Session implements StreamListener {
     state.originals.requestCheck();
     this.sender.stop();
     this.#headSeqAtOpen = opened.headSeq;
-    this.#isViewer = opened.role === "viewer";
+    this.#isViewer = isReadOnlyRole(opened.role);
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);

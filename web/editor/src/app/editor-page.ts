@@ -1,4 +1,4 @@
-import type { Client, LatticeDocument } from "@lattice-docs/client";
+import { isReadOnlyRole, type Client, type LatticeDocument } from "@lattice-docs/client";
 import { Download } from "lucide";
 import { EditorBinding } from "../binding/editor-binding.js";
 import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
@@ -70,7 +70,7 @@ function createHeader(context: EditorContext, historyButton: HTMLElement): HTMLE
   const actions = createElement("div", { className: "header-actions" }, createParticipantList(context), historyButton);
   const { client, liveDocument, notices, binding } = context;
   actions.append(createButton("Download", () => void downloadExport(context, "docx", null), Download));
-  if (liveDocument.role !== "viewer")
+  if (!isReadOnlyRole(liveDocument.role))
     actions.append(
       createOpenButton(context),
       createNewDocumentButton(client, notices, () => binding.view.focus()),

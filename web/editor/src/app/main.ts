@@ -1,4 +1,4 @@
-import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
+import { isReadOnlyRole, LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
 import { getEditingTimeMillis } from "../binding/editing-clock.js";
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
@@ -76,10 +76,10 @@ async function openLinkedDocument(): Promise<void> {
   try {
     const context = mountEditorPage(client, await openWhenReachable(client, token));
     tokenRenewal = new TokenRenewal(context, token);
-    if (context.liveDocument.role === "viewer") showStoredText(token, context.notices).catch(console.error);
+    if (isReadOnlyRole(context.liveDocument.role)) showStoredText(token, context.notices).catch(console.error);
   } catch (error) {
     const { role, doc } = token.claims;
-    const mayCreate = hasCode(error, "document_not_found") && role !== "viewer";
+    const mayCreate = hasCode(error, "document_not_found") && !isReadOnlyRole(role);
     const notices = new NoticeList();
     const details: HTMLElement[] = [];
     if (mayCreate && doc?.endsWith("*")) details.push(createNewDocumentButton(client, notices));

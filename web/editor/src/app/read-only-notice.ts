@@ -1,3 +1,4 @@
+import { isReadOnlyRole } from "@lattice-docs/client";
 import type { EditorContext } from "./context.js";
 
 /**
@@ -30,7 +31,7 @@ export function reportReadOnlyState({ liveDocument, binding, notices }: EditorCo
     refusedText += text;
     if (refusedText !== "") showNotice();
   };
-  const canEverEdit = liveDocument.role !== "viewer";
+  const canEverEdit = !isReadOnlyRole(liveDocument.role);
   view.dom.addEventListener("keydown", (event) => {
     hasTyped ||= view.editable;
     const { key, ctrlKey, metaKey } = event;

@@ -1,3 +1,4 @@
+import { isReadOnlyRole } from "@lattice-docs/client";
 import { CircleAlert, CircleCheck, CloudOff, Eye, Lock, RefreshCw } from "lucide";
 import type { EditorContext } from "./context.js";
 import { createElement, createIcon } from "./dom.js";
@@ -21,7 +22,7 @@ export function createSaveStatus({ liveDocument, binding }: EditorContext): HTML
     if (status === "offline" && (liveDocument.isRecovering || liveDocument.getPendingEdits().length > 0))
       return "unsaved";
     if (status === "saved" && frozenSeq !== null) return "frozen";
-    return status === "saved" && role === "viewer" ? "readOnly" : status;
+    return status === "saved" && isReadOnlyRole(role) ? "readOnly" : status;
   };
   const updateStatus = () => {
     const status = getDisplayedStatus();

@@ -1,4 +1,4 @@
-import type { LatticeError } from "@lattice-docs/client";
+import { isReadOnlyRole, type LatticeError } from "@lattice-docs/client";
 import type { AccessToken } from "./access-token.js";
 import type { EditorContext } from "./context.js";
 import { createField, showDialog } from "./dialog.js";
@@ -138,10 +138,9 @@ export class TokenRenewal {
       const time = new Date(this.#getExpiryMillis()).toLocaleTimeString([], { timeStyle: "short" });
       return { title: `Your link expires at ${time}.`, message: "Get a new one to stay connected.", action };
     }
-    const message =
-      this.#context.liveDocument.role === "viewer"
-        ? "Get a new one to see further changes."
-        : "You can keep typing. Your changes stay in this browser, and are saved when you open a new link.";
+    const message = isReadOnlyRole(this.#context.liveDocument.role)
+      ? "Get a new one to see further changes."
+      : "You can keep typing. Your changes stay in this browser, and are saved when you open a new link.";
     return { title: "Your link has expired.", message, action, isDismissible: false };
   }
 

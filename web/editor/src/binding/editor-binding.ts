@@ -1,4 +1,11 @@
-import { type Change, Delta, type LatticeDocument, LatticeError, type UndisplayedChange } from "@lattice-docs/client";
+import {
+  isReadOnlyRole,
+  type Change,
+  Delta,
+  type LatticeDocument,
+  LatticeError,
+  type UndisplayedChange,
+} from "@lattice-docs/client";
 import { keymap } from "prosemirror-keymap";
 import type { Node } from "prosemirror-model";
 import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
@@ -150,7 +157,7 @@ export class EditorBinding {
 
   #isEditable(): boolean {
     const { role, status, frozenSeq } = this.#liveDocument;
-    return role !== "viewer" && status !== "error" && frozenSeq === null;
+    return !isReadOnlyRole(role) && status !== "error" && frozenSeq === null;
   }
 
   #createUndoPlugins(): Plugin[] {

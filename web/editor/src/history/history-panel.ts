@@ -1,4 +1,4 @@
-import type { DocumentHistory, Version } from "@lattice-docs/client";
+import { isReadOnlyRole, type DocumentHistory, type Version } from "@lattice-docs/client";
 import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
@@ -111,7 +111,7 @@ export class HistoryPanel {
   #showVersion(version: Version, previousVersion: Version | undefined): void {
     const { liveDocument } = this.#context;
     const buttons: HTMLElement[] = [];
-    if (liveDocument.role !== "viewer") {
+    if (!isReadOnlyRole(liveDocument.role)) {
       buttons.push(createButton("Name…", () => this.#nameVersion(version)));
       if (liveDocument.frozenSeq === null) buttons.push(this.#restoreButton);
     }

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * EditSender} decides when pending edits are sent.
  */
 public final class DocumentClient {
-    static final String VIEWER_ROLE = "viewer";
+    static final Set<String> READ_ONLY_ROLES = Set.of("viewer", "commenter", "suggester");
     private static final long NOT_CATCHING_UP = Long.MAX_VALUE;
 
     private final ClientEnvironment environment;
@@ -124,7 +125,7 @@ public final class DocumentClient {
 
     /** Returns whether the content is loaded, the role may edit, and the client has not stopped. */
     public boolean canSubmit() {
-        return generation != 0 && !role.equals(VIEWER_ROLE) && !isStopped();
+        return generation != 0 && !READ_ONLY_ROLES.contains(role) && !isStopped();
     }
 
     /** Stops or continues reading from the socket. The gateway then holds the entries back. */
@@ -241,7 +242,7 @@ public final class DocumentClient {
 
     /** Only the owner can reject an edit that was sent, because another gateway may still forward it. */
     private boolean hasOnlyUnsentViewerEdits() {
-        return role.equals(VIEWER_ROLE) && !pendingEdits.isEmpty() && pendingEdits.get(0).sendCount == 0;
+        return READ_ONLY_ROLES.contains(role) && !pendingEdits.isEmpty() && pendingEdits.get(0).sendCount == 0;
     }
 
     private void handleSnapshotPart(GatewayConnection connection, ServerMessage.Snapshot part) {
@@ -326,7 +327,7 @@ public final class DocumentClient {
         if (rejected == null && hasOnlyUnsentViewerEdits() && connector.getActiveConnection() != null) {
             rejected = new ServerMessage.Rejected(
                     ErrorCode.FORBIDDEN.getWireName(),
-                    "The token's role has changed to viewer",
+                    "The token's role has changed to " + role,
                     clientId,
                     pendingEdits.get(0).clientSeq - 1,
                     getSeq());

@@ -233,7 +233,7 @@ final class GatewayConnection implements ClientTransport.Listener {
             receivingParts = part.offset() + part.part().length < part.totalBytes();
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
         } else if (message instanceof ServerMessage.TokenAccepted accepted) {
-            downgraded |= accepted.role().equals(DocumentClient.VIEWER_ROLE);
+            downgraded |= DocumentClient.READ_ONLY_ROLES.contains(accepted.role());
         } else if (message instanceof ServerMessage.Opened) {
             roundTripNanos = Math.min(handshakeNanos, loop.getNanoTime() - lastSentNanos);
         }

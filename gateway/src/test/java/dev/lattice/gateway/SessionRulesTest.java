@@ -23,6 +23,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SessionRulesTest {
     private static final Duration HOUR = Duration.ofHours(1);
@@ -79,9 +81,10 @@ class SessionRulesTest {
         assertThat(fixture.getStoredText()).isEqualTo("xhello\n");
     }
 
-    @Test
-    void viewerCannotWrite() {
-        FakeConnection viewer = fixture.open(fixture.createToken("viewer", DOCUMENT, Role.VIEWER, true, HOUR));
+    @ParameterizedTest
+    @EnumSource(names = {"VIEWER", "COMMENTER"})
+    void readOnlyRoleCannotWrite(Role role) {
+        FakeConnection viewer = fixture.open(fixture.createToken("viewer", DOCUMENT, role, true, HOUR));
         viewer.submitInsert(1, 0, "x");
         fixture.runMillis(50);
 

@@ -34,7 +34,7 @@ public final class TokenCommand implements Callable<Integer> {
     @Option(names = "--document", required = true, paramLabel = "ID_OR_*", description = "The document, or * for all.")
     private String documentId;
 
-    @Option(names = "--role", required = true, description = "viewer, editor or admin.")
+    @Option(names = "--role", required = true, description = "viewer, commenter, suggester, editor or admin.")
     private Role role;
 
     @Option(names = "--history", description = "Permits reading past versions and the log.")

@@ -126,7 +126,8 @@ public final class JwtVerifier implements TokenVerifier {
         String user = requireText("sub", claims.getSubject());
         String name = claims.getStringClaim(TokenClaims.NAME);
         Role role = Role.findByWireName(claims.getStringClaim(TokenClaims.ROLE))
-                .orElseThrow(() -> new BadJWTException("claim role must be viewer, editor or admin"));
+                .orElseThrow(
+                        () -> new BadJWTException("claim role must be viewer, commenter, suggester, editor or admin"));
         return new Grant(
                 user,
                 name == null || name.isEmpty() ? user : requireText(TokenClaims.NAME, name),

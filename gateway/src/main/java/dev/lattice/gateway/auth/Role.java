@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** What a token permits on a document. Each role includes the earlier ones. */
 public enum Role {
     VIEWER,
+    COMMENTER,
+    SUGGESTER,
     EDITOR,
     ADMIN;
 
@@ -17,6 +19,11 @@ public enum Role {
         return Arrays.stream(values())
                 .filter(role -> role.wireName.equals(wireName))
                 .findFirst();
+    }
+
+    /** Returns whether the role may submit edits. */
+    public boolean canEdit() {
+        return compareTo(EDITOR) >= 0;
     }
 
     public String getWireName() {

@@ -464,8 +464,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     }
 
     private void handleLatencyReport(LatencyReport report) {
-        if (getGrant().role() != Role.VIEWER
-                && Objects.requireNonNull(quota).tryChargeReport(report.getKeystrokeCount())) {
+        if (getGrant().role().canEdit() && Objects.requireNonNull(quota).tryChargeReport(report.getKeystrokeCount())) {
             prepareLatency().handleReport(report, lastReceiveNanos);
         }
     }

@@ -1,6 +1,5 @@
 package dev.lattice.gateway.stream;
 
-import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.Subscription;
@@ -59,7 +58,7 @@ final class EditForwarder {
 
     /** Stores {@code part}, reports the progress, and forwards the edit if {@code part} ends it. */
     void addPart(String documentId, ClientMessage.SubmitPart part, long nowNanos) {
-        if (isViewer()) {
+        if (isReadOnly()) {
             forwardClosure(part.submit(), nowNanos);
             return;
         }
@@ -101,8 +100,11 @@ final class EditForwarder {
 
     void handleRejected(OwnerMessage.Rejected rejected) {
         session.sendControl(new ServerMessage.Rejected(
-                        (isViewer() ? ErrorCode.FORBIDDEN : rejected.code()).getWireName(),
-                        isViewer() ? "The token's role has changed to viewer" : rejected.message(),
+                        (isReadOnly() ? ErrorCode.FORBIDDEN : rejected.code()).getWireName(),
+                        isReadOnly()
+                                ? "The token's role has changed to "
+                                        + session.getGrant().role().getWireName()
+                                : rejected.message(),
                         rejected.clientId(),
                         rejected.lastClientSeq(),
                         rejected.lastSeq())
@@ -116,7 +118,7 @@ final class EditForwarder {
 
     /** Throws a {@link RefusalException} if {@code submit} is too large. */
     void forwardEdit(ClientMessage.Submit submit, long nowNanos) {
-        if (isViewer()) {
+        if (isReadOnly()) {
             forwardClosure(submit, nowNanos);
         } else {
             tryForwardEdit(submit, nowNanos);
@@ -128,8 +130,8 @@ final class EditForwarder {
         tryForwardEdit(new ClientMessage.Submit(submit.clientSeq(), 0, submit.attempt(), new byte[0]), nowNanos);
     }
 
-    private boolean isViewer() {
-        return session.getGrant().role() == Role.VIEWER;
+    private boolean isReadOnly() {
+        return !session.getGrant().role().canEdit();
     }
 
     /** Returns false if the client must resend. */

@@ -1,7 +1,6 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.Grant;
-import dev.lattice.gateway.auth.Role;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
@@ -60,7 +59,7 @@ final class EntryMask {
         user = grant.user();
         startMillis = Math.max(
                 grant.notBeforeMillis(),
-                grant.issuedAtMillis() == 0 && grant.role() == Role.VIEWER
+                grant.issuedAtMillis() == 0 && !grant.role().canEdit()
                         ? nowMillis - RECOVERY_MILLIS
                         : grant.issuedAtMillis());
         lastSeq = afterSeq;
@@ -70,7 +69,7 @@ final class EntryMask {
     /** An editor's token without an issue time states no start of its access, so it covers every entry. */
     static boolean isRequired(Grant grant) {
         return !grant.canReadHistory()
-                && (grant.role() == Role.VIEWER || grant.issuedAtMillis() != 0 || grant.notBeforeMillis() != 0);
+                && (!grant.role().canEdit() || grant.issuedAtMillis() != 0 || grant.notBeforeMillis() != 0);
     }
 
     boolean isScanning() {
