@@ -129,6 +129,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [thousand-machines](thousand-machines.md) | Two runs on 1,000 machines, their rehearsals, and what grows with the count of nodes |
 | [reference-cluster](reference-cluster.md) | 0.3.0 at the peak beside the floor, its faults and upgrade, and the closing call on real machines |
 | [where-the-time-goes](where-the-time-goes.md) | The whole peak in three sites with TLS: each phase beside its limit, and why the slowest machines were slowest |
+| [three-site-peak](three-site-peak.md) | The peak on real machines after the speed work, beside the floor, and what limited it |
 | [performance-0.2.0](performance-0.2.0.md) | The superseded measurements of 0.2.0 on 110 server cores |
 | [performance-0.3.0](performance-0.3.0.md) | The measurements of 0.3.0 and 0.4.0: the peak and its faults in one site, 1,000 machines, closing calls and redlines |
 
