@@ -13,7 +13,7 @@ record DeclaredEdit(Delta delta, long screenSeq, long seenSeq) {
     /** Returns the declaration that belongs beside {@code submitted}. This client names no sources, so it is opaque. */
     byte[] encodeDeclaration(Delta submitted) {
         byte[] outline = submitted.equals(delta) ? null : encodeOutline(delta, MAX_OUTLINE_BYTES);
-        return new Declaration(screenSeq, seenSeq, outline, true, false, 0, Declaration.References.NONE).encode();
+        return new Declaration(screenSeq, seenSeq, outline, true, Declaration.References.NONE).encode();
     }
 
     /** Omits the format changes of an outline that exceeds {@code maxBytes}. */

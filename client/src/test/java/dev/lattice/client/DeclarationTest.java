@@ -158,7 +158,7 @@ class DeclarationTest {
 
     private static Declaration createDeclaration(long screenSeq, long seenSeq, @Nullable Delta original) {
         byte[] outline = original == null ? null : OutlineCodec.encode(original);
-        return new Declaration(screenSeq, seenSeq, outline, true, false, 0, Declaration.References.NONE);
+        return new Declaration(screenSeq, seenSeq, outline, true, Declaration.References.NONE);
     }
 
     private static List<ClientMessage.Submit> listSubmits(FakeSocket socket) {

@@ -6,6 +6,8 @@ import java.util.List;
  * An edit as its author made it. An original gives an edit a second one.
  *
  * @param readableSeq the earliest version that the author may read, or 0 if that includes all that the action names
+ * @param firstReadableSeq the author may read every version from this one on. It exceeds {@code readableSeq} if the action names only
+ *     versions from before an interruption of that access, or later ones
  * @param changes as they apply to its screen
  * @param removed all that it deletes from its screen
  * @param formatted all that it formats there
@@ -15,6 +17,7 @@ record Action(
         long seenSeq,
         long screenSeq,
         long readableSeq,
+        long firstReadableSeq,
         boolean isOpaque,
         boolean isContinuation,
         List<Change> changes,

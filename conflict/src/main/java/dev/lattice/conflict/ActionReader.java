@@ -8,6 +8,7 @@ import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.OutlineCodec;
@@ -67,6 +68,7 @@ final class ActionReader {
                 false,
                 false,
                 declaration.firstReadableSeq() > declaration.getOldestSeq() ? declaration.firstReadableSeq() : 0,
+                false,
                 References.fromSources(sources));
     }
 
@@ -150,7 +152,7 @@ final class ActionReader {
                     original.clientId().isEmpty() ? reporter.client : new Client(logged.user(), original.clientId());
             long baseSeq = original.baseSeq();
             IdRope screen = baseSeq >= window.baseSeq && baseSeq < reporter.seq ? window.getVersion(baseSeq) : null;
-            long readableSeq = logged.originalsReadableSeq() > baseSeq ? logged.originalsReadableSeq() : 0;
+            ReadableVersions readable = logged.readableVersions();
             long clientSeq = original.firstClientSeq();
             for (Original.Edit originalEdit : original.edits()) {
                 Edit edit = window.findEdit(client, clientSeq++);
@@ -177,7 +179,8 @@ final class ActionReader {
                             null,
                             known.isOpaque(),
                             originalEdit.continuation(),
-                            readableSeq,
+                            readable.firstSeq() > baseSeq ? readable.firstSeq() : 0,
+                            readable.contains(baseSeq),
                             References.NONE);
                     DeclaredAction action = readOutline(edit, declaration, screen, outline);
                     if (action == null) {
@@ -257,6 +260,7 @@ final class ActionReader {
                 edit,
                 Math.min(declaration.seenSeq(), screenSeq),
                 screenSeq,
+                limitReadableSeq(declaration.getCheckedReadableSeq(), edit),
                 limitReadableSeq(declaration.firstReadableSeq(), edit),
                 declaration.isOpaque(),
                 declaration.isContinuation(),

@@ -83,7 +83,7 @@ final class EditChecker {
                 ? Edit.NO_CHOICE
                 : references.dismissals().get(0).conflictId();
         textLength += edit.insertedText.length();
-        long readableSeq = ActionReader.limitReadableSeq(declaration.firstReadableSeq(), edit);
+        long readableSeq = ActionReader.limitReadableSeq(declaration.getCheckedReadableSeq(), edit);
         boolean isUndeclared = declaration.isOpaque() && references.sources().isEmpty();
         moves.recordDeletions(edit, declaration, readableSeq);
         List<Repetition> derivedCopies = new ArrayList<>(0);
@@ -209,6 +209,7 @@ final class EditChecker {
                         declaration.isOpaque(),
                         declaration.isContinuation(),
                         declaration.firstReadableSeq(),
+                        declaration.hasReadNamedVersions(),
                         references);
     }
 

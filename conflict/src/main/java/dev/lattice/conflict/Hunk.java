@@ -126,6 +126,6 @@ final class Hunk {
     }
 
     Party toParty() {
-        return new Party(getEdit().client, getEdit().seq, action.seenSeq(), action.readableSeq(), screenIndex);
+        return new Party(getEdit().client, getEdit().seq, action.seenSeq(), action.firstReadableSeq(), screenIndex);
     }
 }

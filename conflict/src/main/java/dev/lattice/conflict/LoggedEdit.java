@@ -4,7 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
-import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaration a result of {@link Declaration#toLogged}. Null means that the author saw every earlier entry, and cannot
  *     declare sources
  * @param originals they declare this edit and earlier ones of its user again, for a client below feature level 5
- * @param originalsReadableSeq the earliest version that the reporter of {@code originals} may read
+ * @param readableVersions those of the reporter of {@code originals}
  */
 public record LoggedEdit(
         long seq,
@@ -26,7 +26,7 @@ public record LoggedEdit(
         Delta delta,
         @Nullable Declaration declaration,
         List<Original> originals,
-        long originalsReadableSeq) {
+        ReadableVersions readableVersions) {
 
     public static LoggedEdit fromEntry(long seq, Entry entry, @Nullable Declaration declaration) {
         return new LoggedEdit(
@@ -38,11 +38,10 @@ public record LoggedEdit(
                 DeltaCodec.decode(entry.delta()),
                 declaration,
                 List.of(),
-                Originals.NO_READABLE_SEQ);
+                ReadableVersions.NONE);
     }
 
-    public LoggedEdit withOriginals(List<Original> newOriginals, long readableSeq) {
-        return new LoggedEdit(
-                seq, user, clientId, clientSeq, timeMillis, delta, declaration, newOriginals, readableSeq);
+    public LoggedEdit withOriginals(List<Original> newOriginals, ReadableVersions versions) {
+        return new LoggedEdit(seq, user, clientId, clientSeq, timeMillis, delta, declaration, newOriginals, versions);
     }
 }

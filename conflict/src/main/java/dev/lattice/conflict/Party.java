@@ -8,7 +8,7 @@ import java.util.List;
  * A client's last hunk in a dispute. It holds no IDs, so it outlasts the window.
  *
  * @param editSeq 0 if no edit is known
- * @param readableSeq as in {@link Action}
+ * @param readableSeq {@link Action#firstReadableSeq}
  * @param screenIndex as in {@link Hunk}
  */
 record Party(Client client, long editSeq, long seenSeq, long readableSeq, int screenIndex) {

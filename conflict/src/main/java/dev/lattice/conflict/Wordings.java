@@ -77,7 +77,7 @@ final class Wordings {
                 wordings.add(new Wording(
                         party.client().user(),
                         DeltaCodec.encode(readContent(wording, passage, ids)),
-                        listReaders(wording, passage)));
+                        listReaders(wording, party, passage)));
             }
         }
         return offersChange ? wordings : List.of();
@@ -219,13 +219,29 @@ final class Wordings {
         return content.build();
     }
 
-    /** Returns the users of the passage who may read a version with each deleted character of {@code wording}. */
-    private Set<String> listReaders(IdList wording, Passage passage) {
+    /** Returns the users of the passage who may read a version with each deleted character of {@code wording}, which is that of {@code author}. */
+    private Set<String> listReaders(IdList wording, Party author, Passage passage) {
         return passage.parties().stream()
-                .filter(party -> party.editSeq() > 0
-                        && window.selectHidden(wording, Math.max(party.seenSeq(), party.readableSeq()))
-                                .isEmpty())
+                .filter(party -> {
+                    IdList hidden = window.selectHidden(wording, Math.max(party.seenSeq(), party.readableSeq()));
+                    return party.editSeq() > 0 && (hidden.isEmpty() || (party == author && hasRead(party, hidden)));
+                })
                 .map(party -> party.client().user())
                 .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /**
+     * Returns whether {@code party} read the characters {@code deleted} of its screen before its access was interrupted. Their links may
+     * have been set since.
+     */
+    private boolean hasRead(Party party, IdList deleted) {
+        Action action = window.getEdit(party.editSeq()).action;
+        boolean[] hasRead = {action != null && action.readableSeq() < action.firstReadableSeq()};
+        window.removals.visitRuns(
+                deleted,
+                (startId, endId, removal) -> hasRead[0] &= removal != null
+                        && removal.readContent(startId, endId).getComponents().stream()
+                                .noneMatch(component -> component.attributes().hasValue("link")));
+        return hasRead[0];
     }
 }

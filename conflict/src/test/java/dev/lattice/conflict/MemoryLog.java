@@ -3,6 +3,7 @@ package dev.lattice.conflict;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.ReadableVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,7 +50,7 @@ final class MemoryLog implements EditLog {
     /** Appends {@code delta} as it is, under a client ID that equals {@code user}, and with its own number as {@code clientSeq}. */
     void appendEdit(String user, Delta delta, @Nullable Declaration declaration) {
         long seq = getHeadSeq() + 1;
-        appendEdit(new LoggedEdit(seq, user, user, seq, 0, delta, declaration, List.of(), 0));
+        appendEdit(new LoggedEdit(seq, user, user, seq, 0, delta, declaration, List.of(), ReadableVersions.ALL));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
+import dev.lattice.protocol.ReadableVersions;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,15 @@ class SeveralClientsTest {
         Declaration paste = Declaration.createPlain(2, 1, null)
                 .withReferences(References.fromSources(List.of(new Source(0, true, Address.inVersion(1, 4, 16)))));
         log.appendEdit(new LoggedEdit(
-                3, "bob", "second-tab", 1, 0, Delta.insertAt(4, "Pay 300500 now.\n"), paste, List.of(), 0));
+                3,
+                "bob",
+                "second-tab",
+                1,
+                0,
+                Delta.insertAt(4, "Pay 300500 now.\n"),
+                paste,
+                List.of(),
+                ReadableVersions.ALL));
 
         assertThat(formatHead(log, detector)).isEqualTo("One|Pay [300500] now.|End");
     }
@@ -62,7 +71,7 @@ class SeveralClientsTest {
                 .retain(1, Attributes.of("block", "h1"))
                 .build();
         Delta logged = enter.transformSubmitted(heading, false);
-        log.appendEdit("bob", logged, Declaration.derive(1, 1).toLogged(heading, logged, false, Long.MAX_VALUE));
+        log.appendEdit("bob", logged, Declaration.derive(1, 1).toLogged(heading, logged, false, ReadableVersions.NONE));
 
         assertThat(formatHead(log, detector)).isEqualTo("Fees[|]");
     }

@@ -126,7 +126,7 @@ final class SimulatedClient {
         for (Change change : Change.listChanges(composed)) {
             inserted.addAll(after.subList(change.resultIndex(), change.resultIndex() + change.insertLength()));
         }
-        var declaration = new Declaration(seq, seenSeq, OutlineCodec.encode(composed), isOpaque, false, 0, references);
+        var declaration = new Declaration(seq, seenSeq, OutlineCodec.encode(composed), isOpaque, references);
         var edit = new PendingEdit(
                 new Submission(name, name, nextClientSeq++, composed, continuation, declaration, inserted, actions));
         edit.isSealed = !references.isEmpty();

@@ -3,6 +3,7 @@ package dev.lattice.conflict;
 import dev.lattice.conflict.SafetyOracle.UserAction;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.ReadableVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,10 +119,18 @@ final class SimulatedOwner {
     private void appendEntry(Submission edit, Delta delta) {
         long seq = getHeadSeq() + 1;
         Declaration declaration = Declaration.decode(edit.declaration
-                .toLogged(edit.delta, delta, edit.isContinuation, 1)
+                .toLogged(edit.delta, delta, edit.isContinuation, ReadableVersions.ALL)
                 .encode());
         var logged = new LoggedEdit(
-                seq, edit.user, edit.clientId, edit.clientSeq, nowMillis, delta, declaration, List.of(), 0);
+                seq,
+                edit.user,
+                edit.clientId,
+                edit.clientSeq,
+                nowMillis,
+                delta,
+                declaration,
+                List.of(),
+                ReadableVersions.ALL);
         versions.add(Tagged.applyDelta(getHead(), delta, edit.inserted));
         log.appendEdit(logged);
         edit.inserted.forEach(character -> character.tag().seq = seq);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
-import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.ReadableVersions;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +93,7 @@ class UndeclaredMovesTest {
     }
 
     private void replaceText(String user, String prefix, String oldText, String newText) {
-        appendEdit(user, createReplacement(prefix, oldText, newText), log.getHeadSeq(), Originals.NO_READABLE_SEQ);
+        appendEdit(user, createReplacement(prefix, oldText, newText), log.getHeadSeq(), Long.MAX_VALUE);
     }
 
     private Delta createReplacement(String prefix, String oldText, String newText) {
@@ -110,7 +110,11 @@ class UndeclaredMovesTest {
         Delta logged = baseSeq == log.getHeadSeq()
                 ? delta
                 : log.getEdit(baseSeq + 1).delta().transformSubmitted(delta, false);
-        log.appendEdit(user, logged, Declaration.derive(baseSeq, baseSeq).toLogged(delta, logged, false, readableSeq));
+        log.appendEdit(
+                user,
+                logged,
+                Declaration.derive(baseSeq, baseSeq)
+                        .toLogged(delta, logged, false, ReadableVersions.startAt(readableSeq)));
         detector.advanceTo(log, log.getHeadSeq());
         if (reopens) {
             detector = new ConflictDetector(

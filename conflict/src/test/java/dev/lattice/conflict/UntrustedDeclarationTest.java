@@ -13,6 +13,7 @@ import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.codec.OutlineCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,7 @@ class UntrustedDeclarationTest {
                         random.nextBoolean(),
                         random.nextBoolean(),
                         random.nextLong(limit),
+                        random.nextBoolean(),
                         drawReferences(random, limit));
                 List<Original> originals = drawList(
                         random,
@@ -92,7 +94,7 @@ class UntrustedDeclarationTest {
                         delta,
                         declaration,
                         originals,
-                        random.nextLong(limit)));
+                        ReadableVersions.startAt(random.nextLong(limit))));
                 detector.advanceTo(log, seq);
                 ConflictDetector.Repair repair = detector.createRepair();
                 assertThat(repair == null ? 0 : repair.delta().getBaseLength())
@@ -136,9 +138,9 @@ class UntrustedDeclarationTest {
                     1,
                     0,
                     delta,
-                    declaration.toLogged(outline, delta, false, readableSeq),
+                    declaration.toLogged(outline, delta, false, ReadableVersions.startAt(readableSeq)),
                     List.of(),
-                    0));
+                    ReadableVersions.ALL));
             detector.advanceTo(log, seq);
             for (OpenConflict conflict : detector.listConflicts()) {
                 observations.add("%d [%d, %d) %s %s"
@@ -185,7 +187,7 @@ class UntrustedDeclarationTest {
                     delta.build(),
                     edit.declaration(),
                     List.of(),
-                    0));
+                    ReadableVersions.ALL));
         }
         return log;
     }

@@ -51,7 +51,8 @@ public final class GatewayCore {
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
         uploads = environment.uploads();
         health = new GatewayHealth(loop, router, identity, this::setDegraded);
-        resumeTokens = new ResumeTokens(settings.resumeSecret());
+        resumeTokens = new ResumeTokens(
+                settings.resumeSecret(), environment.network().getClusterLevel(), revocations, clock::getTimeMillis);
         latency = new LatencyMonitor(loop, environment.metrics().latency);
         hub = new StreamHub(new StreamContext(
                 loop,

@@ -5,6 +5,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** The sequencer's side of the gateway links, for a cluster with one shard. */
 public final class FakeSequencer {
     int featureLevel = FeatureLevel.HIGHEST;
+    ReadableVersions lastReadableVersions = ReadableVersions.NONE;
     String cell = "";
     long commitMicros;
 
@@ -259,6 +261,7 @@ public final class FakeSequencer {
                 subscribers.removeIf(subscriber ->
                         subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());
             } else if (message instanceof GatewayMessage.Submit edit && route.serving()) {
+                lastReadableVersions = edit.originals().readableVersions();
                 if (!edit.authorName().isEmpty()) {
                     authors.add(new Author(edit.user(), edit.authorName()));
                 }

@@ -3,6 +3,7 @@ package dev.lattice.protocol;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.DeclarationCodec;
 import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param outline the edit as it applied to its screen, encoded by {@link OutlineCodec}. Null if that is the delta beside this declaration
  * @param isOpaque whether the client cannot declare sources, so that a deletion may be a part of a move
  * @param isContinuation the edit's flag of that name. Only the owner sets it
- * @param firstReadableSeq the earliest version that the author may read. It may be 0 if that includes every version that is named here.
+ * @param firstReadableSeq the author may read every version from this one on. It may be 0 if that includes every version that is
+ *     named here. Only the owner sets it
+ * @param hasReadNamedVersions whether the author had the earlier versions that are named here, before its access was interrupted.
  *     Only the owner sets it
  */
 public record Declaration(
@@ -26,6 +29,7 @@ public record Declaration(
         boolean isOpaque,
         boolean isContinuation,
         long firstReadableSeq,
+        boolean hasReadNamedVersions,
         References references) {
 
     /**
@@ -87,16 +91,32 @@ public record Declaration(
         public boolean isEmpty() {
             return this == NONE || equals(NONE);
         }
+
+        List<Address> listAddresses() {
+            List<Address> addresses = new ArrayList<>(lostRemovals);
+            addresses.addAll(lostFormats);
+            sources.forEach(source -> addresses.add(source.address()));
+            if (lostNeighbor != null) {
+                addresses.add(lostNeighbor);
+            }
+            return addresses;
+        }
+    }
+
+    /** A declaration as a client sends it. */
+    public Declaration(
+            long screenSeq, long seenSeq, byte @Nullable [] outline, boolean isOpaque, References references) {
+        this(screenSeq, seenSeq, outline, isOpaque, false, 0, false, references);
     }
 
     /** Declares an edit that names no other characters. */
     public static Declaration createPlain(long screenSeq, long seenSeq, byte @Nullable [] outline) {
-        return new Declaration(screenSeq, seenSeq, outline, false, false, 0, References.NONE);
+        return new Declaration(screenSeq, seenSeq, outline, false, References.NONE);
     }
 
     /** Declares an edit that came without a declaration: over HTTP, as a restore, or from a client below feature level 5. */
     public static Declaration derive(long baseSeq, long seenSeq) {
-        return new Declaration(baseSeq, seenSeq, null, true, false, 0, References.NONE);
+        return new Declaration(baseSeq, seenSeq, null, true, References.NONE);
     }
 
     /** Throws {@link dev.lattice.protocol.codec.MalformedDataException}. The outline is not validated. */
@@ -109,19 +129,26 @@ public record Declaration(
     }
 
     public Declaration withReferences(References newReferences) {
-        return new Declaration(screenSeq, seenSeq, outline, isOpaque, isContinuation, firstReadableSeq, newReferences);
+        return new Declaration(
+                screenSeq,
+                seenSeq,
+                outline,
+                isOpaque,
+                isContinuation,
+                firstReadableSeq,
+                hasReadNamedVersions,
+                newReferences);
     }
 
     public Declaration withFirstReadableSeq(long seq) {
-        return new Declaration(screenSeq, seenSeq, outline, isOpaque, isContinuation, seq, references);
+        return new Declaration(
+                screenSeq, seenSeq, outline, isOpaque, isContinuation, seq, hasReadNamedVersions, references);
     }
 
     /**
      * Returns the form that belongs beside the entry {@code logged}, given that this one came beside {@code submitted}.
-     *
-     * @param readableSeq the earliest version that the author has shown it may read
      */
-    public Declaration toLogged(Delta submitted, Delta logged, boolean continuation, long readableSeq) {
+    public Declaration toLogged(Delta submitted, Delta logged, boolean continuation, ReadableVersions readable) {
         byte[] loggedOutline = outline;
         if (loggedOutline == null && !submitted.equals(logged)) {
             loggedOutline = OutlineCodec.encode(submitted);
@@ -131,8 +158,29 @@ public record Declaration(
         }
         // The owner derives the sources of an opaque insert from versions that it does not name.
         boolean mayNameOlderVersions = isOpaque && logged.getInsertedLength() > 1;
-        long limitSeq = mayNameOlderVersions || readableSeq > getOldestSeq() ? Math.max(1, readableSeq) : 0;
-        return new Declaration(screenSeq, seenSeq, loggedOutline, isOpaque, continuation, limitSeq, references);
+        boolean namesEarlierVersion = readable.firstSeq() > getOldestSeq();
+        return new Declaration(
+                screenSeq,
+                seenSeq,
+                loggedOutline,
+                isOpaque,
+                continuation,
+                mayNameOlderVersions || namesEarlierVersion ? Math.max(1, readable.firstSeq()) : 0,
+                namesEarlierVersion && namesOnlyTextOf(readable),
+                references);
+    }
+
+    /** Neither {@code seenSeq} nor the address of an own insert names the text of its version. */
+    private boolean namesOnlyTextOf(ReadableVersions readable) {
+        return getOldestSeq() >= readable.getOldestSeq()
+                && readable.contains(screenSeq)
+                && references.listAddresses().stream()
+                        .allMatch(address -> address.clientSeq() != 0 || readable.contains(address.seq()));
+    }
+
+    /** Returns the version before which deleted text must not influence this edit's check, or 0. */
+    public long getCheckedReadableSeq() {
+        return hasReadNamedVersions ? 0 : firstReadableSeq;
     }
 
     /** Returns the earliest version that this declaration names, apart from those of its dismissals. */
@@ -141,16 +189,10 @@ public record Declaration(
         if (references == References.NONE) {
             return oldestSeq;
         }
-        for (Source source : references.sources()) {
-            oldestSeq = Math.min(oldestSeq, source.address().seq());
+        for (Address address : references.listAddresses()) {
+            oldestSeq = Math.min(oldestSeq, address.seq());
         }
-        for (List<Address> addresses : List.of(references.lostRemovals(), references.lostFormats())) {
-            for (Address address : addresses) {
-                oldestSeq = Math.min(oldestSeq, address.seq());
-            }
-        }
-        Address lostNeighbor = references.lostNeighbor();
-        return lostNeighbor == null ? oldestSeq : Math.min(oldestSeq, lostNeighbor.seq());
+        return oldestSeq;
     }
 
     @Override

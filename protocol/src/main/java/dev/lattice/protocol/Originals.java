@@ -13,11 +13,10 @@ import java.util.List;
  * The originals that one edit carries from its gateway to the log.
  *
  * @param encoded concatenated {@link Original}s, not yet validated. Those after a separator are provisional, and one after two separators is timely
- * @param firstReadableSeq the earliest version that the edit's user has shown it may read
+ * @param readableVersions those of the edit's user
  */
-public record Originals(byte[] encoded, long firstReadableSeq) {
-    public static final long NO_READABLE_SEQ = Long.MAX_VALUE;
-    public static final Originals NONE = new Originals(new byte[0], NO_READABLE_SEQ);
+public record Originals(byte[] encoded, ReadableVersions readableVersions) {
+    public static final Originals NONE = new Originals(new byte[0], ReadableVersions.NONE);
 
     /** No original starts with this byte, because its {@code baseSeq} is positive. */
     private static final int SEPARATOR = 0;
@@ -63,11 +62,11 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
 
     /** Reads the last field of a message. */
     public static Originals readAppended(ByteReader fields) {
-        return fields.hasRemaining() ? new Originals(fields.readBytes(), fields.readInt64()) : NONE;
+        return fields.hasRemaining() ? new Originals(fields.readBytes(), ReadableVersions.readFrom(fields)) : NONE;
     }
 
     public Originals withProvisional(Original original) {
-        return new Originals(appendProvisional(encoded, original.toBytes()), firstReadableSeq);
+        return new Originals(appendProvisional(encoded, original.toBytes()), readableVersions);
     }
 
     /** Adds the original of an edit that was not late, in which only shared words are checked. It must be the last. */
@@ -76,14 +75,14 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
                 .writeByte(SEPARATOR)
                 .writeRaw(original.toBytes())
                 .toByteArray();
-        return new Originals(appendProvisional(encoded, timely), firstReadableSeq);
+        return new Originals(appendProvisional(encoded, timely), readableVersions);
     }
 
     /** Returns these originals without an announcement, which asked an owner of release 0.4.0 to wait for a mark. */
     public Originals removeAnnouncement() {
         int length = ANNOUNCEMENT.length;
         return encoded.length >= length && Arrays.equals(encoded, 0, length, ANNOUNCEMENT, 0, length)
-                ? new Originals(Arrays.copyOfRange(encoded, length, encoded.length), firstReadableSeq)
+                ? new Originals(Arrays.copyOfRange(encoded, length, encoded.length), readableVersions)
                 : this;
     }
 
@@ -115,7 +114,7 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
 
     /** Writes even empty originals, so that another field can follow. */
     public ByteWriter writeField(ByteWriter writer) {
-        return writer.writeBytes(encoded).writeInt64(firstReadableSeq);
+        return readableVersions.writeTo(writer.writeBytes(encoded));
     }
 
     /** Writes nothing if there are none, which costs a keystroke no byte. */
@@ -123,8 +122,8 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
         return isEmpty() ? writer : writeForOwner(writer);
     }
 
-    /** Like {@link #writeAppended}, but also writes a {@code firstReadableSeq} alone, for the owner's provisional original. */
+    /** Like {@link #writeAppended}, but also writes {@code readableVersions} alone, for the owner's provisional original. */
     public ByteWriter writeForOwner(ByteWriter writer) {
-        return isEmpty() && firstReadableSeq == NO_READABLE_SEQ ? writer : writeField(writer);
+        return isEmpty() && readableVersions.equals(ReadableVersions.NONE) ? writer : writeField(writer);
     }
 }

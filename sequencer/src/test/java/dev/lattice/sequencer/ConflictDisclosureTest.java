@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.sequencer.ConflictFixture.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,12 +46,54 @@ class ConflictDisclosureTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*LEVEL_4")
+    void showsNoWordingOfAVersionFromBetweenTwoTokens(Channel channel) {
+        var fixture = new ConflictFixture(channel, "Pay 250 now");
+        fixture.replaceText("seller", 1, "250", "9999");
+        fixture.replaceText("seller", 2, "9999", "300");
+        fixture.readableVersions = new ReadableVersions(3, 1, 1);
+
+        fixture.replaceText("guest", 2, "9999[]", "5");
+
+        assertThat(fixture.listWordings("")).contains("99995");
+        assertThat(fixture.listWordings("guest")).containsExactly("300");
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*LEVEL_4")
+    void showsAReturningEditorItsOwnWordingButNoTextFromBetweenItsTokens(Channel channel) {
+        var fixture = new ConflictFixture(channel, "Pay 2500 now");
+        fixture.replaceText("seller", 1, "2500", "9999");
+        fixture.replaceText("buyer", 1, "2500", "7");
+        fixture.replaceText("buyer", 3, "9[99]9", "");
+        fixture.readableVersions = new ReadableVersions(4, 1, 1);
+
+        fixture.replaceText("guest", 1, "250[0]", "");
+
+        assertThat(fixture.listWordings("guest")).contains("250").doesNotContain("9999");
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*LEVEL_4")
+    void showsNoLinkFromBetweenTwoTokens(Channel channel) {
+        var fixture = new ConflictFixture(channel, "See offer here.");
+        fixture.saveEdit("seller", 1, createLinkEdit("https://example.com/secret"), References.NONE);
+        fixture.replaceText("seller", 2, "offer", "annex");
+        fixture.readableVersions = new ReadableVersions(3, 1, 1);
+
+        fixture.replaceText("guest", 1, "offer[]", "s");
+
+        assertThat(fixture.listWordings("")).contains("offers");
+        assertThat(fixture.listWordings("guest")).containsExactly("annex");
+    }
+
     private static String guessDeletedMerge(Channel channel, String hiddenText, String pattern) {
         var fixture = new ConflictFixture(channel, "Pay 250 now\nEnd");
         fixture.replaceText("alice", 1, "250", "300");
         fixture.replaceText("bob", 1, "250", hiddenText);
         fixture.replaceText("alice", 3, "300" + hiddenText, "");
-        fixture.firstReadableSeq = 4;
+        fixture.readableVersions = ReadableVersions.startAt(4);
         fixture.replaceText("guest", 4, pattern, "300500");
         return readAnswer(fixture);
     }
@@ -59,7 +102,7 @@ class ConflictDisclosureTest {
         var fixture = new ConflictFixture(channel, "See offer here.");
         fixture.saveEdit("seller", 1, createLinkEdit(hiddenLink), References.NONE);
         fixture.replaceText("seller", 2, "offer", "annex");
-        fixture.firstReadableSeq = 3;
+        fixture.readableVersions = ReadableVersions.startAt(3);
         fixture.saveEdit("guest", 2, createLinkEdit("https://example.com/right"), References.NONE);
         return readAnswer(fixture);
     }
@@ -69,7 +112,7 @@ class ConflictDisclosureTest {
         var random = new SplittableRandom(seed);
         var fixture = new ConflictFixture(channel, "Price: " + hiddenText + " net");
         fixture.replaceText("seller", 1, hiddenText, "");
-        fixture.firstReadableSeq = 2;
+        fixture.readableVersions = ReadableVersions.startAt(2);
         fixture.replaceText("guest", 1, hiddenText + "[]", "q1z");
         List<String> answers = new ArrayList<>(List.of(readAnswer(fixture)));
         assertThat(answers.get(0)).contains("<");

@@ -9,6 +9,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -43,7 +44,7 @@ final class ConflictFixture {
     Channel channel;
 
     /** What the gateway has verified for the next edits. */
-    long firstReadableSeq = 1;
+    ReadableVersions readableVersions = ReadableVersions.ALL;
 
     private final Map<String, Long> clientSeqs = new HashMap<>();
     private int subscriptionId;
@@ -167,14 +168,14 @@ final class ConflictFixture {
                 1,
                 DeltaCodec.encode(edit),
                 false,
-                new Originals(originals, firstReadableSeq),
+                new Originals(originals, readableVersions),
                 "",
                 declaration));
     }
 
     DocumentRequest createRequest(String user, long baseSeq, Delta edit, long conflictId) {
         long clientSeq = clientSeqs.merge("request-" + user, 1L, Long::sum);
-        var originals = new Originals(Originals.encodeEdit(clientSeq, baseSeq, edit), firstReadableSeq);
+        var originals = new Originals(Originals.encodeEdit(clientSeq, baseSeq, edit), readableVersions);
         return new DocumentRequest.SubmitEdit(
                 user, "request-" + user, clientSeq, baseSeq, DeltaCodec.encode(edit), originals, "", conflictId);
     }
@@ -182,7 +183,7 @@ final class ConflictFixture {
     /** Sends the two requests of a gateway, and returns the answer to the second. */
     DocumentResponse restoreVersion(String user, long seq, long baseSeq) {
         byte[] edit = ((DocumentResponse.Edit) call(new DocumentRequest.ReadRestoringEdit(seq, baseSeq))).delta();
-        var originals = new Originals(Originals.encodeEdit(1, baseSeq, DeltaCodec.decode(edit)), 1);
+        var originals = new Originals(Originals.encodeEdit(1, baseSeq, DeltaCodec.decode(edit)), ReadableVersions.ALL);
         return call(
                 new DocumentRequest.SubmitEdit(user, "restore:" + seq + ":" + baseSeq, 1, baseSeq, edit, originals));
     }

@@ -13,6 +13,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.ConflictFixture.Channel;
@@ -131,7 +132,7 @@ class ConflictPropertyTest {
                             edit.seq(),
                             entry,
                             edit.seq() == declaredSeq
-                                    ? declaration.toLogged(submitted, logged, false, 1)
+                                    ? declaration.toLogged(submitted, logged, false, ReadableVersions.ALL)
                                     : edit.provenance().decodeDeclaration()));
                     Document content = readContent(versions.size());
                     content.apply(logged);

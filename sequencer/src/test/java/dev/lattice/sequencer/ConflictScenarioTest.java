@@ -7,6 +7,7 @@ import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.sequencer.ConflictFixture.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,7 +177,7 @@ class ConflictScenarioTest {
                 .map(hiddenText -> {
                     var fixture = new ConflictFixture(channel, "Pay " + hiddenText + " now");
                     Address hidden = fixture.replaceText("seller", 1, hiddenText, "it");
-                    fixture.firstReadableSeq = 2;
+                    fixture.readableVersions = ReadableVersions.startAt(2);
                     var guess = new Declaration.Source(0, false, Address.inVersion(1, hidden.index() + 1, 3));
                     fixture.saveEdit(
                             "guest",

@@ -10,6 +10,7 @@ import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.sequencer.ConflictFixture.Channel;
@@ -195,7 +196,7 @@ class ConflictTest {
     void showsNoDeletedTextOfABaseThatItsUserMayNotRead(Channel channel) {
         var fixture = new ConflictFixture(channel, "Pay 250 now");
         fixture.replaceText("alice", 1, "250", "300");
-        fixture.firstReadableSeq = 2;
+        fixture.readableVersions = ReadableVersions.startAt(2);
         fixture.replaceText("bob", 1, "250[]", "7");
 
         for (int count = 0; count < 2; count++) {

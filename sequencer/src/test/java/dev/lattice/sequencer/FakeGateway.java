@@ -6,6 +6,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -121,7 +122,8 @@ final class FakeGateway {
     }
 
     void submitEdit(String clientId, long clientSeq, long baseSeq, Delta delta, byte[] originals) {
-        submitBytes(clientId, clientSeq, baseSeq, DeltaCodec.encode(delta), new Originals(originals, 1));
+        submitBytes(
+                clientId, clientSeq, baseSeq, DeltaCodec.encode(delta), new Originals(originals, ReadableVersions.ALL));
     }
 
     private void submitBytes(String clientId, long clientSeq, long baseSeq, byte[] delta, Originals originals) {

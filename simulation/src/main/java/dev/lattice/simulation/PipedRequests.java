@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -41,7 +42,8 @@ final class PipedRequests {
                         1,
                         baseSeq,
                         delta,
-                        new Originals(Originals.encodeEdit(1, baseSeq, DeltaCodec.decode(delta)), 1));
+                        new Originals(
+                                Originals.encodeEdit(1, baseSeq, DeltaCodec.decode(delta)), ReadableVersions.ALL));
             case "listConflicts" -> new DocumentRequest.ListConflicts(user);
             case "dismissConflict" ->
                 new DocumentRequest.ResolveConflict(command.get("conflictId").asLong(), false, seq);

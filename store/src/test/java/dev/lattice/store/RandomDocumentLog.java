@@ -10,6 +10,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -120,7 +121,8 @@ final class RandomDocumentLog {
         seq++;
         originalsSeq = random.nextInt(3) == 0 ? seq : originalsSeq;
         byte[] entry = new Entry("user", "client-" + random.nextInt(3), seq, seq, delta).toBytes();
-        Originals originals = originalsSeq == seq ? new Originals(new byte[] {1}, 1) : Originals.NONE;
+        Originals originals =
+                originalsSeq == seq ? new Originals(new byte[] {1}, ReadableVersions.ALL) : Originals.NONE;
         records.add(
                 seq % 2 == 0
                         ? new LogRecord.Edit(documentId, seq, entry, Schema.INITIAL_VERSION, originals)

@@ -22,6 +22,9 @@ public record Grant(
         long notBeforeMillis) {
     public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
 
+    /** What a viewer's token without an issue time covers: the time in which the clients of a lost gateway are back. */
+    private static final long RECOVERY_MILLIS = 10_000;
+
     Grant withoutIssueTime() {
         return new Grant(user, name, documentId, role, history, expiresAtMillis, 0, notBeforeMillis);
     }
@@ -33,6 +36,18 @@ public record Grant(
 
     public boolean canReadHistory() {
         return history || role == Role.ADMIN;
+    }
+
+    /**
+     * Returns the time from which this token covers the entries of a document, or 0 if it covers all. An editor's token without an
+     * issue time states no start of its access.
+     */
+    public long getCoverageStartMillis(long nowMillis) {
+        if (canReadHistory()) {
+            return 0;
+        }
+        return Math.max(
+                notBeforeMillis, issuedAtMillis == 0 && !role.canEdit() ? nowMillis - RECOVERY_MILLIS : issuedAtMillis);
     }
 
     /** Throws {@code FORBIDDEN} unless the token gives at least {@code requiredRole} on the document. */

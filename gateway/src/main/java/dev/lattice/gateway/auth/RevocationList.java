@@ -39,8 +39,12 @@ public final class RevocationList {
     }
 
     public boolean isRevoked(Grant grant, String documentId) {
-        return grant.issuedAtMillis() < getIssuedBeforeMillis(new Scope(grant.user(), Grant.ALL_DOCUMENTS))
-                || grant.issuedAtMillis() < getIssuedBeforeMillis(new Scope(grant.user(), documentId));
+        return isRevoked(grant.user(), grant.issuedAtMillis(), documentId);
+    }
+
+    boolean isRevoked(String user, long issuedAtMillis, String documentId) {
+        return issuedAtMillis < getIssuedBeforeMillis(new Scope(user, Grant.ALL_DOCUMENTS))
+                || issuedAtMillis < getIssuedBeforeMillis(new Scope(user, documentId));
     }
 
     /** Refuses every token until the list has arrived, or a restart would admit revoked ones. */

@@ -2,6 +2,7 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
@@ -111,14 +112,15 @@ public final class ApiCall {
 
     String issueResumeToken(long generation, long seq) {
         return Base64.getUrlEncoder()
-                .encodeToString(resumeTokens.issueToken(grant.user(), getDocumentId(), generation, seq));
+                .encodeToString(resumeTokens.issueToken(
+                        grant.user(), getDocumentId(), generation, ResumeClaims.create(seq, grant)));
     }
 
     /** Returns what an edit of this call carries to the owner for its conflict check. */
     Originals createOriginals(byte[] encoded, byte[] resumeToken) {
         long generation = findQueryNumber("generation", 1).orElse(0);
-        return new Originals(
-                encoded, resumeTokens.findFirstReadableSeq(resumeToken, grant, getDocumentId(), generation));
+        ResumeClaims claims = resumeTokens.verifyToken(resumeToken, grant.user(), getDocumentId(), generation);
+        return new Originals(encoded, resumeTokens.findReadableVersions(claims, grant, getDocumentId()));
     }
 
     String getAuthorName() {

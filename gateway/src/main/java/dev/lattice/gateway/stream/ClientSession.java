@@ -1,7 +1,7 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.Grant;
-import dev.lattice.gateway.auth.ResumeTokens;
+import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
@@ -13,6 +13,7 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.LatencyReport;
@@ -81,6 +82,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Null until the client sends an edit or a report. */
     private @Nullable ConnectionLatency latency;
 
+    /** Those of {@link #resumeToken}, for the current grant. Null until OPENED is sent. */
+    private @Nullable ResumeClaims resumeClaims;
+
     private byte[] resumeToken = {};
     private int featureLevel = FeatureLevel.INITIAL;
 
@@ -135,13 +139,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return feature.isEnabledAt(featureLevel);
     }
 
-    long findFirstReadableSeq() {
-        return context.resumeTokens()
-                .findFirstReadableSeq(
-                        resumeToken,
-                        getGrant(),
-                        documentId,
-                        Objects.requireNonNull(stream).getGeneration());
+    ReadableVersions findReadableVersions() {
+        return context.resumeTokens().findReadableVersions(resumeClaims, getGrant(), documentId);
     }
 
     DocumentActivity.Client describeClient() {
@@ -316,18 +315,21 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         sendRoute(0);
     }
 
-    /** Sends a new resume token if the keys have changed. The client holds no token for a snapshot until that is complete. */
+    /** Sends a new resume token if the keys or the grant have changed. The client holds no token for a snapshot until that is complete. */
     void renewResumeToken() {
         if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
             return;
         }
-        long generation = Objects.requireNonNull(stream).getGeneration();
-        byte[] token =
-                context.resumeTokens().issueToken(getUser(), documentId, generation, ResumeTokens.readSeq(resumeToken));
+        byte[] token = issueResumeToken(Objects.requireNonNull(stream));
         if (!Arrays.equals(token, resumeToken)) {
             resumeToken = token;
             sendControl(new ServerMessage.ResumeToken(token).toBytes());
         }
+    }
+
+    private byte[] issueResumeToken(DocumentStream liveStream) {
+        return context.resumeTokens()
+                .issueToken(getUser(), documentId, liveStream.getGeneration(), Objects.requireNonNull(resumeClaims));
     }
 
     boolean lacksRoute() {
@@ -366,7 +368,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     }
 
     /** Sends OPENED, and starts the stream after {@code seq}. */
-    void startReading(DocumentStream liveStream, long seq, byte[] resumeToken, @Nullable SharedSnapshot snapshot) {
+    void startReading(DocumentStream liveStream, long seq, ResumeClaims claims, @Nullable SharedSnapshot snapshot) {
         if (state != State.OPENING) {
             return;
         }
@@ -378,7 +380,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
         openRequest = null;
         resumed = request.generation() != 0;
-        this.resumeToken = resumeToken;
+        resumeClaims = claims.withGrant(getGrant());
+        resumeToken = issueResumeToken(liveStream);
         lastProgressNanos = context.loop().getNanoTime();
         var opened = new ServerMessage.Opened(
                 getGrant().user(),
@@ -569,6 +572,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             throw new RefusalException(ErrorCode.FORBIDDEN, "A refreshed token must be for the same user");
         }
         adoptGrant(newGrant);
+        resumeClaims = resumeClaims == null ? null : resumeClaims.withGrant(newGrant);
+        renewResumeToken();
         sendControl(
                 new ServerMessage.TokenAccepted(newGrant.role().getWireName(), getRemainingLifetimeMillis()).toBytes());
     }

@@ -1,14 +1,19 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.Grant;
-import dev.lattice.gateway.auth.ResumeTokens;
+import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.PartialDownload;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one OPEN message on a live stream: decides between a snapshot and a resume, and checks the resume point. */
 final class DocumentOpening {
@@ -43,9 +48,19 @@ final class DocumentOpening {
 
     /** Ends in {@link ClientSession#startReading} or {@link ClientSession#fail}. */
     void start() {
-        if (canResumeSnapshot()) {
+        ResumeClaims downloadClaims = verifyPartialDownload();
+        if (downloadClaims != null) {
+            long seq = downloadClaims.seq();
+            ResumeClaims claims = findInterruptionMillis(downloadClaims).isEmpty()
+                    ? downloadClaims
+                    : addInterruption(downloadClaims, seq);
             stream.getSnapshots()
-                    .requestVersion(session, request.partialDownload().seq(), this::openWithSnapshot);
+                    .requestVersion(
+                            session,
+                            seq,
+                            snapshot -> openWithSnapshot(
+                                    snapshot,
+                                    snapshot.getSeq() == seq ? claims : ResumeClaims.create(snapshot.getSeq(), grant)));
         } else if (request.generation() == 0) {
             requestCurrentSnapshot();
         } else if (request.generation() != stream.getGeneration()) {
@@ -57,29 +72,39 @@ final class DocumentOpening {
         }
     }
 
-    /** The token proves that a gateway has already offered this version to the user. */
-    private boolean canResumeSnapshot() {
+    /** Returns the claims for the version of the partial download, if its token proves that a gateway has offered that to the user. */
+    private @Nullable ResumeClaims verifyPartialDownload() {
         PartialDownload partial = request.partialDownload();
         boolean expectsSnapshot = request.generation() == 0
                 || (request.generation() == stream.getGeneration()
                         && request.acceptsSnapshot()
                         && partial.seq() > request.seq());
-        return expectsSnapshot
-                && partial.snapshotGeneration() == stream.getGeneration()
-                && partial.seq() > 0
-                && partial.seq() <= stream.getHeadSeq()
-                && context.resumeTokens()
-                        .permitsResume(
-                                partial.snapshotToken(),
-                                grant.user(),
-                                stream.getDocumentId(),
-                                stream.getGeneration(),
-                                partial.seq())
-                && (grant.canReadHistory() || ResumeTokens.readSeq(partial.snapshotToken()) == partial.seq());
+        if (!expectsSnapshot
+                || partial.snapshotGeneration() != stream.getGeneration()
+                || partial.seq() <= 0
+                || partial.seq() > stream.getHeadSeq()) {
+            return null;
+        }
+        ResumeClaims claims = verifyToken(partial.snapshotToken(), partial.seq());
+        if (claims == null || claims.seq() == partial.seq()) {
+            return claims;
+        }
+        return grant.canReadHistory() ? ResumeClaims.create(partial.seq(), grant) : null;
+    }
+
+    /** Returns the claims of {@code token} if it permits resuming from {@code seq}. */
+    private @Nullable ResumeClaims verifyToken(byte[] token, long seq) {
+        ResumeClaims claims =
+                context.resumeTokens().verifyToken(token, grant.user(), stream.getDocumentId(), stream.getGeneration());
+        return claims != null && claims.seq() <= seq ? claims : null;
     }
 
     /** The client's previous gateway may have received entries that are still on their way to this one. */
     private void confirmResumePoint() {
+        readLastAppliedEntry(entry -> resume());
+    }
+
+    private void readLastAppliedEntry(Consumer<byte[]> onEntry) {
         context.requests()
                 .send(
                         Job.createUnmetered(grant.user()),
@@ -100,66 +125,85 @@ final class DocumentOpening {
                                         "Cannot resume from seq=" + request.seq()
                                                 + ", which is past the end of the log"));
                             } else {
-                                resume();
+                                onEntry.accept(page.entries().get(0));
                             }
                         });
     }
 
     private void resume() {
-        boolean hasValidToken = context.resumeTokens()
-                .permitsResume(
-                        request.resumeToken(),
-                        grant.user(),
-                        stream.getDocumentId(),
-                        request.generation(),
-                        request.seq());
+        ResumeClaims claims = verifyToken(request.resumeToken(), request.seq());
         long missedCount = stream.getHeadSeq() - request.seq();
-        if (!hasValidToken && context.resumeTokens().lacksClusterKey(request.resumeToken())) {
+        if (claims == null && context.resumeTokens().lacksClusterKey(request.resumeToken())) {
             session.fail(new RefusalException(
                     ErrorCode.UNAVAILABLE, "This gateway has not received the cluster's resume key"));
             return;
         }
-        if (!hasValidToken && missedCount > 0 && !grant.canReadHistory()) {
+        if (claims == null && missedCount > 0 && !grant.canReadHistory()) {
             session.fail(new RefusalException(
                     ErrorCode.HISTORY_FORBIDDEN,
                     "Resuming from seq=" + request.seq() + " requires its resume token or the history permission"));
             return;
         }
         // The old token's seq stays, because it also permits the earlier points that the client may have stored.
-        byte[] token = issueResumeToken(hasValidToken ? ResumeTokens.readSeq(request.resumeToken()) : request.seq());
-        sendMissedChanges(token);
+        resumeWithClaims(claims == null ? ResumeClaims.create(request.seq(), grant) : claims);
+    }
+
+    /** The client chooses {@code request.seq()}, so only the time of that entry shows whether the previous JWT covered it. */
+    private void resumeWithClaims(ResumeClaims claims) {
+        OptionalLong endMillis = findInterruptionMillis(claims);
+        long firstSeq = claims.versions().firstSeq();
+        if (endMillis.isEmpty()) {
+            sendMissedChanges(claims);
+        } else if (request.seq() <= firstSeq) {
+            sendMissedChanges(addInterruption(claims, request.seq()));
+        } else {
+            readLastAppliedEntry(entry -> sendMissedChanges(addInterruption(
+                    claims,
+                    Entry.readFrom(new ByteReader(entry)).timeMillis() <= endMillis.getAsLong()
+                            ? request.seq()
+                            : firstSeq)));
+        }
+    }
+
+    private OptionalLong findInterruptionMillis(ResumeClaims claims) {
+        return context.resumeTokens().findInterruptionMillis(claims, grant, stream.getDocumentId());
+    }
+
+    private ResumeClaims addInterruption(ResumeClaims claims, long lastReadSeq) {
+        long headSeq = Math.max(lastReadSeq, stream.getHeadSeq());
+        return claims.withVersions(claims.versions().withInterruption(lastReadSeq, headSeq));
     }
 
     private void requestCurrentSnapshot() {
         stream.getSnapshots().requestSnapshot(session, this::openWithSnapshot);
     }
 
-    private void sendMissedChanges(byte[] token) {
+    private void sendMissedChanges(ResumeClaims claims) {
         long missedCount = stream.getHeadSeq() - request.seq();
         if (!request.acceptsSnapshot() || missedCount <= SNAPSHOT_THRESHOLD_ENTRIES) {
-            openWithEntries(token);
+            openWithEntries(claims);
             return;
         }
         stream.getSnapshots().requestSnapshot(session, snapshot -> {
             if (snapshot.getByteCount() / SNAPSHOT_BYTES_PER_MISSED_ENTRY < missedCount) {
                 openWithSnapshot(snapshot);
             } else {
-                openWithEntries(token);
+                openWithEntries(claims);
             }
         });
     }
 
-    private void openWithEntries(byte[] resumeToken) {
+    private void openWithEntries(ResumeClaims claims) {
         context.metrics().resumes.increment();
-        session.startReading(stream, request.seq(), resumeToken, null);
+        session.startReading(stream, request.seq(), claims, null);
     }
 
     private void openWithSnapshot(SharedSnapshot snapshot) {
-        context.metrics().snapshotsSent.increment();
-        session.startReading(stream, snapshot.getSeq(), issueResumeToken(snapshot.getSeq()), snapshot);
+        openWithSnapshot(snapshot, ResumeClaims.create(snapshot.getSeq(), grant));
     }
 
-    private byte[] issueResumeToken(long seq) {
-        return context.resumeTokens().issueToken(grant.user(), stream.getDocumentId(), stream.getGeneration(), seq);
+    private void openWithSnapshot(SharedSnapshot snapshot, ResumeClaims claims) {
+        context.metrics().snapshotsSent.increment();
+        session.startReading(stream, snapshot.getSeq(), claims, snapshot);
     }
 }

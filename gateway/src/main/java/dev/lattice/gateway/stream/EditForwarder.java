@@ -177,7 +177,7 @@ final class EditForwarder {
                 submit.originalsBytes() > 0
                         ? new Originals(
                                 Arrays.copyOfRange(bytes, originalsStart, declarationStart),
-                                session.findFirstReadableSeq())
+                                session.findReadableVersions())
                         : getEmptyOriginals(),
                 authorName,
                 submit.declarationBytes() > 0 && context.clusterLevel().isEnabled(Feature.DECLARATIONS)
@@ -185,10 +185,10 @@ final class EditForwarder {
                         : GatewayMessage.Submit.NO_DECLARATION);
     }
 
-    /** Verifies the resume token only once. A version that the user could read on this connection is no secret later. */
+    /** A version that the user could read on this connection is no secret later. */
     private Originals getEmptyOriginals() {
-        if (emptyOriginals.firstReadableSeq() == Originals.NO_READABLE_SEQ) {
-            emptyOriginals = new Originals(Originals.NONE.encoded(), session.findFirstReadableSeq());
+        if (emptyOriginals == Originals.NONE) {
+            emptyOriginals = new Originals(Originals.NONE.encoded(), session.findReadableVersions());
         }
         return emptyOriginals;
     }

@@ -1,6 +1,5 @@
 package dev.lattice.gateway.stream;
 
-import dev.lattice.gateway.auth.Grant;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * and then again to {@link #maskPage}.
  */
 final class EntryMask {
-    /** What a viewer's token without an issue time covers: the time in which the clients of a lost gateway are back. */
-    private static final long RECOVERY_MILLIS = 10_000;
-
     private static final String LINK_KEY = "link";
     private static final String MASKED_LINK = "https://deleted.invalid/";
     private static final char MASKED_CHARACTER = '*';
@@ -55,21 +51,12 @@ final class EntryMask {
     private long linkBytes;
     private boolean scanning = true;
 
-    EntryMask(Grant grant, long afterSeq, long headSeq, long nowMillis) {
-        user = grant.user();
-        startMillis = Math.max(
-                grant.notBeforeMillis(),
-                grant.issuedAtMillis() == 0 && !grant.role().canEdit()
-                        ? nowMillis - RECOVERY_MILLIS
-                        : grant.issuedAtMillis());
+    /** Masks the entries that precede {@code startMillis}. */
+    EntryMask(String user, long startMillis, long afterSeq, long headSeq) {
+        this.user = user;
+        this.startMillis = startMillis;
         lastSeq = afterSeq;
         this.headSeq = headSeq;
-    }
-
-    /** An editor's token without an issue time states no start of its access, so it covers every entry. */
-    static boolean isRequired(Grant grant) {
-        return !grant.canReadHistory()
-                && (!grant.role().canEdit() || grant.issuedAtMillis() != 0 || grant.notBeforeMillis() != 0);
     }
 
     boolean isScanning() {

@@ -83,12 +83,10 @@ final class StreamReader {
         snapshotOffset = opened.snapshotOffset();
         cursor = seq;
         snapshot = initialSnapshot;
-        if (seq < stream.getHeadSeq() && EntryMask.isRequired(session.getGrant())) {
-            mask = new EntryMask(
-                    session.getGrant(),
-                    seq,
-                    stream.getHeadSeq(),
-                    context.authenticator().getTimeMillis());
+        long startMillis = session.getGrant()
+                .getCoverageStartMillis(context.authenticator().getTimeMillis());
+        if (seq < stream.getHeadSeq() && startMillis != 0) {
+            mask = new EntryMask(session.getUser(), startMillis, seq, stream.getHeadSeq());
         }
         if (initialSnapshot == null
                 || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {

@@ -19,6 +19,7 @@ public final class DeclarationCodec {
     private static final int IS_OPAQUE = 4;
     private static final int IS_CONTINUATION = 8;
     private static final int HAS_FIRST_READABLE_SEQ = 16;
+    private static final int HAS_READ_NAMED_VERSIONS = 32;
     private static final int MAX_INDEX = 2 * Schema.MAX_DOCUMENT_LENGTH;
 
     private DeclarationCodec() {}
@@ -31,7 +32,8 @@ public final class DeclarationCodec {
                 | (references.isEmpty() ? 0 : HAS_REFERENCES)
                 | (declaration.isOpaque() ? IS_OPAQUE : 0)
                 | (declaration.isContinuation() ? IS_CONTINUATION : 0)
-                | (declaration.firstReadableSeq() == 0 ? 0 : HAS_FIRST_READABLE_SEQ));
+                | (declaration.firstReadableSeq() == 0 ? 0 : HAS_FIRST_READABLE_SEQ)
+                | (declaration.hasReadNamedVersions() ? HAS_READ_NAMED_VERSIONS : 0));
         writer.writeVarint(declaration.seenSeq()).writeVarint(declaration.screenSeq() - declaration.seenSeq());
         if (outline != null) {
             writer.writeBytes(outline);
@@ -65,6 +67,7 @@ public final class DeclarationCodec {
                 (flags & IS_OPAQUE) != 0,
                 (flags & IS_CONTINUATION) != 0,
                 firstReadableSeq,
+                (flags & HAS_READ_NAMED_VERSIONS) != 0,
                 references);
     }
 

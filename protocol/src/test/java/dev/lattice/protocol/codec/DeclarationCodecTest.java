@@ -11,6 +11,7 @@ import dev.lattice.protocol.Declaration.Dismissal;
 import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
+import dev.lattice.protocol.ReadableVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,16 +73,18 @@ class DeclarationCodecTest {
 
     @Test
     void logsWhatTheOwnerKnowsInsteadOfWhatTheClientClaims() {
-        var claimed = new Declaration(9, 5, null, false, true, 1, References.NONE);
+        var claimed = new Declaration(9, 5, null, false, true, 1, true, References.NONE);
         Delta submitted = Delta.insertAt(3, "x");
 
         Declaration logged = Declaration.decode(
-                claimed.toLogged(submitted, Delta.insertAt(4, "x"), false, 7).encode());
+                claimed.toLogged(submitted, Delta.insertAt(4, "x"), false, ReadableVersions.startAt(7))
+                        .encode());
 
         assertThat(logged.outline()).isEqualTo(OutlineCodec.encode(submitted));
         assertThat(logged.isContinuation()).isFalse();
         assertThat(logged.firstReadableSeq()).isEqualTo(7);
-        assertThat(claimed.toLogged(submitted, submitted, false, 5)).isEqualTo(Declaration.createPlain(9, 5, null));
+        assertThat(claimed.toLogged(submitted, submitted, false, ReadableVersions.startAt(5)))
+                .isEqualTo(Declaration.createPlain(9, 5, null));
     }
 
     private static <T> List<T> parseList(JsonNode array, Function<JsonNode, T> parseElement) {

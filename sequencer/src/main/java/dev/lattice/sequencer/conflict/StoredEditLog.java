@@ -27,7 +27,7 @@ public record StoredEditLog(DocumentReader reader, List<DocumentVersion> version
         LoggedEdit edit = LoggedEdit.fromEntry(seq, entry, provenance.decodeDeclaration());
         return originals.isEmpty()
                 ? edit
-                : edit.withOriginals(originals.decodeOriginals(), originals.firstReadableSeq());
+                : edit.withOriginals(originals.decodeOriginals(), originals.readableVersions());
     }
 
     @Override

@@ -120,7 +120,7 @@ record EditPreparation(
         var entry = new Entry(
                 client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
         Declaration logged = declaration.toLogged(
-                edit, delta, submission.continuation(), submission.originals().firstReadableSeq());
+                edit, delta, submission.continuation(), submission.originals().readableVersions());
         return new Accepted(
                 delta,
                 entry.toBytes(),

@@ -102,6 +102,6 @@ final class EditRecorder {
         boolean isOvertaken = submission.rebaseCount() > 0 || submission.baseSeq() < seq - 1;
         return submission.pipelined() || (isOvertaken && !isDeclared)
                 ? submission.originals()
-                : new Originals(Originals.NONE.encoded(), submission.originals().firstReadableSeq());
+                : new Originals(Originals.NONE.encoded(), submission.originals().readableVersions());
     }
 }

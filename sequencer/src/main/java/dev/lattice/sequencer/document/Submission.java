@@ -6,6 +6,7 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -86,7 +87,7 @@ public record Submission(
     private byte[] rebaseDeclaration(byte[] newDelta) {
         try {
             return decodeDeclaration()
-                    .toLogged(DeltaCodec.decode(delta), DeltaCodec.decode(newDelta), continuation, 0)
+                    .toLogged(DeltaCodec.decode(delta), DeltaCodec.decode(newDelta), continuation, ReadableVersions.ALL)
                     .encode();
         } catch (MalformedDataException | InvalidDeltaException exception) {
             // The sequencer rejects this edit.
