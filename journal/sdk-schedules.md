@@ -123,6 +123,6 @@ In four, the oracle asked for more than the guarantee:
 
 With these changes, seeds 600,001 to 616,000 had no miss, with 2,558 failovers and 17,837 versions with a fault. Of 8,788 final conflicts, 23% covered no fault that the oracle knows. Two faults of the product in the 16,000 before suggest that rarer ones remain.
 
-Seed 30036729 of the Java search with failovers resembles 502360, and was not examined.
+In seed 30036729 of the Java search, a typist pasted `the` over the `of` that it had just typed, and another then ended `Seller` with a space before it. The oracle took the paste for no typing, and so the space for unwritten. Two Backspaces and three keys, composed before they are sent, give the same entry and declaration, and so does an input method. The oracle accepts that space after those keys, and now also after any edit that only replaces the unseen keys of its own client.
 
 At feature level 4, about 1 of 1,400 simulator schedules gives a new owner other conflicts than one detector of the whole log. See [the worker's entry](conflict-worker.md#open).

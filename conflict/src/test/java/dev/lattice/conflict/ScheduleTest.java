@@ -26,7 +26,7 @@ class ScheduleTest {
     void marksEveryFaultOfSchedulesThatOnceHadAMiss() {
         LongStream.of(
                         10237, 10015652, 10013644, 10104468, 10136276, 20030268, 20123592, 10084900, 10130061, 20011181,
-                        20076361, 20121215)
+                        20076361, 20121215, 30036729)
                 .forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
     }
 

@@ -326,7 +326,9 @@ final class SimulatedEditor {
             }
             Tag tag = owner.createTag(source == null || address == null ? null : source.character.tag(), client.name);
             // Nothing tells a key from another edit of one new character.
-            tag.isTyped = intent.isKey || (text.length() == 1 && address == null && delta.getLengthChange() == 1);
+            tag.isTyped = intent.isKey
+                    || (text.length() == 1 && address == null && delta.getLengthChange() == 1)
+                    || (intent.sources.isEmpty() && replacesOwnKeys(delta, before, intent.seenSeq));
             tag.isOnline = client.isOnline;
             inserted.add(new Tagged(value, source != null && source.character.isStruck(), tag));
         }
@@ -363,6 +365,16 @@ final class SimulatedEditor {
             pushStep(step, delta, intent);
         }
         return step;
+    }
+
+    /** Backspaces and keys that are composed before they are sent give the same entry and declaration, as an input method does. */
+    private boolean replacesOwnKeys(Delta delta, List<Tagged> before, long seenSeq) {
+        List<Change> changes = Change.listChanges(delta);
+        return changes.size() == 1
+                && changes.get(0).baseLength() > 0
+                && before.subList(changes.get(0).index(), changes.get(0).getEndIndex()).stream()
+                        .map(Tagged::tag)
+                        .allMatch(tag -> tag.isTyped && tag.client.equals(client.name) && tag.seq > seenSeq);
     }
 
     private void pushStep(Step step, Delta delta, Intent intent) {
