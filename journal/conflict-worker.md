@@ -49,11 +49,11 @@ A busy detector also drops its window after 64 MB of growth, and that round take
 
 - A freeze does not wait for a mark that the SDK of 0.4.0 is about to send for its own undo.
 - Two such SDKs that choose one wording at once get it once, but marked.
-- Level 4 stores no dispute of deleted text, so a failover between a cut and its paste loses the mark.
+- Level 4 stored no dispute of deleted text, so a failover between a cut and its paste lost the mark. [That is fixed](level-4-conflicts.md).
 
 ## Open
 
-At level 4 a checked original is erased, as 0.4.0 requires. A worker that loads afterwards takes that edit as logged, and can mark less of a later offline edit's collision with it.
+[Since fixed](level-4-conflicts.md): at level 4 a checked original was erased, as 0.4.0 requires. A worker that loads afterwards takes that edit as logged, and can mark less of a later offline edit's collision with it.
 Simulator seed 579 lacked one of three passages of such an entry; a detector without the erased originals gave the owner's result for that entry. It was the only failure that this caused in about 5,000 schedules, a sixth of them at level 4. Level 5 keeps every declaration.
 
 A rolling upgrade from 0.4.0, a rollback and the rise to level 5 were run on real processes with both SDKs and HTTP. All 39 documents kept their conflicts, wordings and dismissals, and `admin verify` found no difference.

@@ -6,10 +6,10 @@ import dev.lattice.protocol.codec.Encodable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the log keeps beside an {@link Entry} from feature level 5. No client receives it.
+ * What the log keeps beside an {@link Entry}. No client receives it.
  *
  * @param declaration an encoded {@link Declaration}, or empty if the entry has none
- * @param originals those of a client below that level. Empty without a declaration
+ * @param originals those of a client below feature level 5. Empty without a declaration
  */
 public record Provenance(byte[] declaration, Originals originals) implements Encodable {
     public static final Provenance NONE = new Provenance(new byte[0], Originals.NONE);

@@ -94,24 +94,20 @@ class ConflictScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"UNDECLARED_STREAM, true", "REQUEST, true", "STREAM_AT_LEVEL_4, false", "REQUEST_AT_LEVEL_4, false"})
-    void followsAConflictThatAnUndeclaringClientCutsAndPastes(Channel channel, boolean hasFailover) {
+    @EnumSource(names = {"UNDECLARED_STREAM", "REQUEST", "STREAM_AT_LEVEL_4", "REQUEST_AT_LEVEL_4"})
+    void followsAConflictThatAnUndeclaringClientCutsAndPastes(Channel channel) {
         var fixture = ConflictFixture.createWithConflict(channel);
         fixture.replaceText("carol", 3, " 300500", "");
         assertThat(fixture.listConflicts("")).isEmpty();
         fixture.node.runForMillis(15_000);
-        if (hasFailover) {
-            fixture.failOver();
-        }
+        fixture.failOver();
         fixture.replaceText("dave", 4, "Pay[]", " 300500");
         fixture.node.runForMillis(2000);
 
         fixture.replaceText("carol", 5, "now[]", " 300500");
         fixture.node.runForMillis(15_000);
 
-        // Below level 5, the log does not show that the other user may read the cut.
-        assertThat(fixture.readMarkedText())
-                .isEqualTo(hasFailover ? "Pay <300500> now <300500>" : "Pay 300500 now <300500>");
+        assertThat(fixture.readMarkedText()).isEqualTo("Pay <300500> now <300500>");
     }
 
     @ParameterizedTest

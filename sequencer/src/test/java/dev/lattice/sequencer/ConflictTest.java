@@ -241,7 +241,10 @@ class ConflictTest {
 
         assertThat(fixture.node.getMetric("conflict.checks")).isZero();
         assertThat(fixture.node.getMetric("storage.entries.read")).isEqualTo(storedEntryCount);
-        assertThat(fixture.log.listRecords()).allMatch(LogRecord.Numbered.class::isInstance);
+        // Below feature level 5, a provenance is logged as a version's name.
+        assertThat(fixture.log.listRecords())
+                .allMatch(record -> record instanceof LogRecord.Numbered
+                        || (channel.featureLevel == 4 && record instanceof LogRecord.VersionName));
     }
 
     @Test

@@ -175,6 +175,25 @@ class PortedConflictScenarioTest {
     }
 
     @Test
+    void marksARestoredMergeAfterAFailoverAtLevel4() {
+        var fixture = ConflictFixture.createWithConflict(Channel.REQUEST_AT_LEVEL_4);
+        fixture.replaceText("carol", 3, "300500", "7");
+        fixture.replaceText("carol", 4, "Pay 7 now", "X");
+        fixture.node.runForMillis(20_000);
+        fixture.failOver();
+
+        fixture.restoreVersion("carol", 3, 5);
+
+        assertThat(fixture.readMarkedText()).isEqualTo("Pay <300500> now");
+    }
+
+    @Test
+    void marksADeletedWordThatARequestMovesAtLevel4() {
+        assertThat(runSteps(Channel.REQUEST_AT_LEVEL_4, "To now pay it", "a1:To [now >];b1:To [now >]pay [>now ]"))
+                .contains("<");
+    }
+
+    @Test
     void marksAMergeThatARequestCopiesAndThenDeletes() {
         String steps = MERGE_STEPS + "c3:Pay 300500/End[>/Pay 300500];c4:[Pay 300500/>]";
 

@@ -8,6 +8,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.References;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,10 +87,7 @@ class StoredMarkTest {
                 new DocumentRequest.ResolveConflict(fixture.getOnlyConflict().id(), false, 3));
         fixture.failOver();
 
-        // At level 4 the users of a loaded mark count as further clients, and among four the adjacent words are marked
-        // too.
-        assertThat(fixture.readMarkedText())
-                .isEqualTo(channel.featureLevel == 4 ? "<Pay 3790500 >now" : "Pay <3790500> now");
+        assertThat(fixture.readMarkedText()).isEqualTo("Pay <3790500> now");
         fixture.dismissConflict(fixture.getOnlyConflict().id());
         assertThat(fixture.listConflicts("")).isEmpty();
     }
@@ -185,6 +184,54 @@ class StoredMarkTest {
         fixture.dismissConflict(conflictId);
         fixture.failOver();
         assertThat(fixture.listConflicts("")).isEmpty();
+    }
+
+    @Test
+    void appliesWhatAnOwnerOfRelease040HasChangedAfterTheCheckpoint() {
+        var fixture = new ConflictFixture(Channel.REQUEST_AT_LEVEL_4, "a 11 b 22 c 33 d 44");
+        fixture.storeMark(7, 2, 4);
+        fixture.storeMark(8, 7, 9);
+        fixture.storeMark(9, 17, 19);
+        fixture.replaceText("carol", 1, " 44", "");
+        fixture.node.runForMillis(2000);
+
+        fixture.log.stopServing();
+        fixture.log.replicateRecord(new LogRecord.ConflictResolution(DOCUMENT_ID, 7));
+        fixture.log.replicateRecord(new LogRecord.ConflictReport(
+                DOCUMENT_ID, new StoredMark(createConflict(3, 12, 14), false, true, new byte[0])));
+        var paste = new Entry("carol", "paste", 1, 0, DeltaCodec.encode(Delta.insertAt(1, " 44")));
+        fixture.log.replicateRecord(new LogRecord.Edit(DOCUMENT_ID, 3, paste.toBytes()));
+        fixture.log.startServing();
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(fixture.readMarkedText()).isEqualTo("a <44> 11 b <22> c <33> d");
+            fixture.node.runForMillis(2000);
+            fixture.failOver();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REQUEST, true", "REQUEST, false", "REQUEST_AT_LEVEL_4, true", "REQUEST_AT_LEVEL_4, false"})
+    void reopensAMarkThatRelease040HasEndedByADeletion(Channel channel, boolean hasCut) {
+        var fixture = new ConflictFixture(channel, "a 22 b 22 c");
+        fixture.replaceText("carol", 1, hasCut ? " 22 b 22" : "b[ 22]", "");
+        var details = new ByteWriter().writeBoolean(false).writeBoolean(true).writeString("22");
+        details.writeRaw(new byte[] {2, 0, 0, 2}).writeBoolean(hasCut);
+        if (hasCut) {
+            details.writeString("carol").writeVarint(1).writeBoolean(true);
+            details.writeString("22").writeVarint(2).writeString(" 22 b ").writeString("");
+            details.writeRaw(new byte[] {1, 2, 2, 8, 0});
+        }
+        details.writeRaw(new byte[] {1, 1, 1, 0, 0, 0, 0});
+        var ended = new Conflict(5, 2, 1, 1, List.of("alice", "bob"), List.of());
+        replicateMarks(fixture, new StoredMark(ended, false, false, details.toByteArray()));
+        assertThat(fixture.listConflicts("")).isEmpty();
+        fixture.node.runForMillis(2000);
+        fixture.failOver();
+
+        fixture.replaceText("carol", 2, "c[]", hasCut ? " 22 b 22" : " 22");
+
+        assertThat(fixture.readMarkedText()).isEqualTo(hasCut ? "a c 22 b <22>" : "a 22 b c <22>");
     }
 
     private static void replicateMarks(ConflictFixture fixture, StoredMark... marks) {

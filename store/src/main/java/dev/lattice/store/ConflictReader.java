@@ -1,5 +1,6 @@
 package dev.lattice.store;
 
+import dev.lattice.protocol.Conflict;
 import dev.lattice.runtime.storage.KeyValueReader;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,9 @@ import java.util.function.Predicate;
 
 /** Reads one document's disputes, marks and pending checks from the store and the records that it may not reflect yet. */
 public final class ConflictReader {
+    /** No conflict has this ID. */
+    private static final long HIDDEN_MARK_ID = Long.MAX_VALUE;
+
     private final KeyValueReader store;
     private final DocumentKeys keys;
     private final List<LogRecord> overlay;
@@ -41,6 +45,30 @@ public final class ConflictReader {
         }
         return Optional.ofNullable(store.get(keys.createDisputesKey()))
                 .map(value -> StoredFormat.openValue(value).readBytes());
+    }
+
+    /** Returns the records that store {@code bytes} below feature level 5: a mark whose ID was removed, which no release lists. */
+    public List<LogRecord> createHiddenCheckpoint(String documentId, byte[] bytes) {
+        var conflict = new Conflict(HIDDEN_MARK_ID, 1, 0, 0, List.of(""), List.of(new Conflict.Wording("", bytes)));
+        var report = new LogRecord.ConflictReport(documentId, new StoredMark(conflict, false, true, new byte[0]));
+        return isRemoved(HIDDEN_MARK_ID)
+                ? List.of(report)
+                : List.of(new LogRecord.ConflictResolution(documentId, HIDDEN_MARK_ID), report);
+    }
+
+    /** Returns the last bytes of {@link #createHiddenCheckpoint}. */
+    public Optional<byte[]> findHiddenCheckpoint() {
+        StoredMark latest = null;
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.ConflictReport report
+                    && report.mark().conflict().id() == HIDDEN_MARK_ID) {
+                latest = report.mark();
+            }
+        }
+        return Optional.ofNullable(latest)
+                .or(() -> Optional.ofNullable(store.get(keys.createConflictKey(HIDDEN_MARK_ID)))
+                        .map(value -> StoredMark.readFrom(StoredFormat.openValue(value))))
+                .map(mark -> mark.conflict().wordings().get(0).content());
     }
 
     /** Visits the marks that were not removed, until {@code visitor} returns false. */

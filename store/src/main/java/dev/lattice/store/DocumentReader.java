@@ -196,7 +196,13 @@ public final class DocumentReader {
 
     /** Like {@link #visitEntries}, and also decodes each entry's provenance. */
     public void visitEdits(long afterSeq, long lastSeq, EditVisitor visitor) {
-        visitEdits(afterSeq, lastSeq, true, visitor);
+        var attached = new AttachedProvenances(store, keys, overlay, lastSeq);
+        visitEdits(
+                afterSeq,
+                lastSeq,
+                true,
+                (seq, entry, provenance) -> visitor.visitEdit(
+                        seq, entry, provenance.isEmpty() ? attached.findProvenance(seq, entry) : provenance));
     }
 
     private void visitEdits(long afterSeq, long lastSeq, boolean readsProvenance, EditVisitor visitor) {

@@ -212,7 +212,7 @@ public sealed interface LogRecord {
      * A transformed edit. It also advances its author's row of the deduplication table.
      *
      * @param originals empty from feature level 5. Below it they become a {@link PendingCheck}
-     * @param provenance empty below feature level 5
+     * @param provenance empty below feature level 5; see {@link AttachedProvenances}
      * @param needsCheck whether the edit can change the document's conflicts, other than by moving them
      */
     record Edit(

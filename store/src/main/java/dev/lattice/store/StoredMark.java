@@ -5,6 +5,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A conflict in version {@code conflict.seq()}, as it is stored below feature level 5.
@@ -18,6 +19,14 @@ public record StoredMark(Conflict conflict, boolean isRestricted, boolean isOpen
     private static final int DEFAULT_READER_COUNT = 2;
 
     private static final int TEXT_COUNT = 2;
+
+    /**
+     * The passage of an ended mark in version {@code seq}, the last that had it.
+     *
+     * @param text the passage, or only its start if {@code length} is greater
+     * @param occurrenceIndex which occurrence of {@code text} in the text that the next entry deletes is the passage
+     */
+    public record LastPassage(long seq, String text, int length, int occurrenceIndex) {}
 
     /**
      * Returns an open mark, whose wordings the first {@code readerCount} users may read. An owner of an earlier release reads the texts
@@ -69,6 +78,48 @@ public record StoredMark(Conflict conflict, boolean isRestricted, boolean isOpen
         boolean isProvisional = details.readBoolean();
         boolean isExtended = details.readBoolean();
         return isProvisional || isExtended ? conflict.withoutWordings() : conflict;
+    }
+
+    public StoredMark withoutWordings() {
+        return new StoredMark(conflict.withoutWordings(), isRestricted, isOpen, remainder);
+    }
+
+    /** Returns this mark as an open one on {@code [start, end)} of version {@code seq}. */
+    public StoredMark openAt(long seq, int start, int end) {
+        var moved = new Conflict(conflict.id(), seq, start, end, conflict.users(), conflict.wordings());
+        return new StoredMark(moved, isRestricted, true, remainder);
+    }
+
+    /** Returns null unless release 0.4.0 has stored the passage at feature level 4. */
+    public @Nullable LastPassage findLastPassage() {
+        ByteReader details = openDetails();
+        if (!details.hasRemaining()) {
+            return null;
+        }
+        // The reader count, two flags and the entry that ended the mark.
+        details.readVarint32();
+        details.skipBytes(2);
+        details.readVarint();
+        if (details.readBoolean()) {
+            // A cut: its user, version, whether it ended the mark, the passage, its context and its occurrence.
+            details.readString();
+            long seq = details.readVarint();
+            boolean wasOpen = details.readBoolean();
+            String text = details.readString();
+            int length = details.readVarint32();
+            details.readString();
+            details.readString();
+            return wasOpen && length > 0 ? new LastPassage(seq, text, length, details.readVarint32()) : null;
+        }
+        // The first version with the mark, and that of its last open period.
+        details.readVarint();
+        details.readVarint();
+        var texts = new ByteReader(remainder);
+        if (texts.readBoolean()) {
+            texts.readString();
+        }
+        String markedText = texts.readBoolean() ? texts.readString() : "";
+        return markedText.isEmpty() ? null : new LastPassage(details.readVarint(), markedText, markedText.length(), 0);
     }
 
     private ByteReader openDetails() {

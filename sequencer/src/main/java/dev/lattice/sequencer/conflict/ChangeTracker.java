@@ -20,7 +20,7 @@ final class ChangeTracker {
     private int[] starts = {};
 
     private final int margin;
-    private boolean hasEndedConflict;
+
     private boolean hasTouchedConflict;
 
     /** An entry within {@code margin} characters of a conflict touches it. */
@@ -31,10 +31,6 @@ final class ChangeTracker {
     /** Returns whether an entry has touched one of the current list. */
     boolean hasTouchedConflict() {
         return hasTouchedConflict;
-    }
-
-    boolean hasEndedConflict() {
-        return hasEndedConflict;
     }
 
     void addEntry(Delta delta) {
@@ -65,7 +61,7 @@ final class ChangeTracker {
             }
         }
         changedIds.addAll(indexesById.keySet());
-        hasEndedConflict |= !indexesById.isEmpty();
+
         setConflicts(newConflicts);
         return changedIds;
     }

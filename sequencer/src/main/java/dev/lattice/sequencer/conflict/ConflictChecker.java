@@ -12,9 +12,7 @@ import dev.lattice.store.DocumentVersion;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredMark;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +45,6 @@ public final class ConflictChecker {
      * @param repair an edit that deletes second copies, which {@code conflicts} still marks
      * @param hasStaleCopies see {@link ConflictDetector#hasStaleCopies}
      * @param isStored whether the log lacks nothing once it has {@code records}
-     * @param hasUnstorableDisputes whether a new checker may lack disputes of deleted text, as below feature level 5
      */
     record Result(
             long seq,
@@ -58,7 +55,7 @@ public final class ConflictChecker {
             boolean hasStaleCopies,
             boolean hasDisputes,
             boolean isStored,
-            boolean hasUnstorableDisputes,
+
             long heapBytes) {
         /** See {@link ConflictDetector#needsEveryEntry}. */
         boolean needsEveryEntry() {
@@ -73,7 +70,6 @@ public final class ConflictChecker {
     /** The stored marks of versions that the detector has not reached. */
     private final ArrayDeque<StoredMark> unaddedMarks = new ArrayDeque<>();
 
-    private final List<Long> checkedSeqs = new ArrayList<>();
     private final ConflictDetector detector;
     private long cachedSeq;
 
@@ -81,29 +77,23 @@ public final class ConflictChecker {
     ConflictChecker(String documentId, DocumentReader reader, Round round) {
         this.documentId = documentId;
         storage = new ConflictStorage(documentId);
-        ConflictReader stored = reader.getConflicts();
-        Optional<byte[]> checkpoint = storage.loadCheckpoint(stored);
+        MarkMirror.Loaded loaded = storage.loadState(reader.getConflicts());
+        unaddedMarks.addAll(EndedMarks.openMarks(reader, loaded.newMarks(), round.seq()));
         EditLog log = new StoredEditLog(reader, round.versions(), List.of());
         long seq = findLastCheckedSeq(reader, round);
-        if (checkpoint.isPresent() && checkpoint.get().length > 0) {
-            detector = ConflictDetector.restore(log, checkpoint.get(), seq);
-            // A failover can keep a checkpoint without the completions that follow it.
-            stored.visitPendingChecks(
-                    round.state().checkedSeq(),
-                    Math.min(detector.getSeq(), round.lastOriginalsSeq()),
-                    check -> checkedSeqs.add(check.seq()));
+        if (!unaddedMarks.isEmpty()) {
+            seq = Math.min(seq, unaddedMarks.element().conflict().seq());
+        }
+        if (loaded.checkpoint().length == 0) {
+            detector = ConflictDetector.create(log, seq);
         } else {
-            if (checkpoint.isEmpty()) {
-                unaddedMarks.addAll(storage.loadMarks(stored));
-            }
-            detector = ConflictDetector.create(
-                    log,
-                    unaddedMarks.isEmpty()
-                            ? seq
-                            : Math.min(seq, unaddedMarks.element().conflict().seq()));
+            // An owner of release 0.4.0 requests no check for the paste of text whose disputes only the checkpoint has.
+            long skippedSeq = round.seq() - (storage.isMirrored() ? ConflictStorage.MAX_UNSTORED_ENTRY_COUNT : 0);
+            detector = ConflictDetector.restore(log, loaded.checkpoint(), Math.min(seq, skippedSeq));
         }
         cachedSeq = detector.getSeq();
         storage.recordLoad(detector);
+        loaded.dismissedIds().forEach(conflictId -> detector.dismissConflict(conflictId, detector.getSeq()));
         tracker.updateConflicts(detector.listConflicts());
     }
 
@@ -168,7 +158,7 @@ public final class ConflictChecker {
         }
         detector.advanceTo(log, batch.getLastSeq());
         batch.edits.forEach(edit -> tracker.addEntry(edit.delta()));
-        checkedSeqs.addAll(batch.pendingCheckSeqs);
+
         cachedSeq = batch.edits.isEmpty() ? cachedSeq : batch.getOldestSeq();
         return detector.getSeq() < round.seq() ? null : finishRound(reader, log, round);
     }
@@ -203,21 +193,20 @@ public final class ConflictChecker {
                 detector.hasStaleCopies(),
                 detector.hasDisputes(),
                 isStored,
-                !storage.hasCheckpoint()
-                        && detector.hasDisputes()
-                        && (conflicts.isEmpty() || tracker.hasEndedConflict()),
                 detector.estimateHeapBytes());
     }
 
     private List<LogRecord> createRecords(ConflictReader stored, Round round) {
         List<LogRecord> records = storage.createRecords(stored, detector, round.featureLevel());
-        long reportedSeq = round.state().reportedSeq();
-        if (round.state().hasPendingCheck() && !checkedSeqs.contains(reportedSeq)) {
-            checkedSeqs.add(reportedSeq);
+        ConflictState state = round.state();
+        if (state.hasPendingCheck()) {
+            // These come last, so that a failover repeats a check unless all of its conflicts are logged.
+            stored.visitPendingChecks(
+                    state.checkedSeq(),
+                    Math.min(state.reportedSeq() - 1, round.lastOriginalsSeq()),
+                    check -> records.add(new LogRecord.CheckCompletion(documentId, check.seq())));
+            records.add(new LogRecord.CheckCompletion(documentId, state.reportedSeq()));
         }
-        // These come last, so that a failover repeats a check unless all of its conflicts are logged.
-        checkedSeqs.forEach(seq -> records.add(new LogRecord.CheckCompletion(documentId, seq)));
-        checkedSeqs.clear();
         return records;
     }
 }

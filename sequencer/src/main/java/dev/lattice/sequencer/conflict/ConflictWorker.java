@@ -39,8 +39,6 @@ final class ConflictWorker implements DocumentLog.Listener {
     private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    /** Outlasts the time between a cut and its paste. */
-    private static final long UNSTORABLE_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private static final int MAX_QUERY_COUNT = 10_000;
 
@@ -141,12 +139,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     private long getIdleTimeoutNanos() {
-        if (workers.isOverBudget()) {
-            return 2 * ROUND_INTERVAL_NANOS;
-        }
-        return lastResult != null && lastResult.hasUnstorableDisputes()
-                ? UNSTORABLE_IDLE_TIMEOUT_NANOS
-                : IDLE_TIMEOUT_NANOS;
+        return workers.isOverBudget() ? 2 * ROUND_INTERVAL_NANOS : IDLE_TIMEOUT_NANOS;
     }
 
     /** Returns {@code Long.MAX_VALUE} if no round is needed. */
@@ -227,7 +220,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         return result != null
                 && result.isStored()
                 && !result.needsEveryEntry()
-                && !result.hasUnstorableDisputes()
+
                 // A new detector may have to replay from the deletion of disputed text.
                 && seq - result.seq()
                         > (result.hasDisputes() ? ConflictStorage.MAX_UNSTORED_ENTRY_COUNT : MAX_UNCHECKED_ENTRY_COUNT);

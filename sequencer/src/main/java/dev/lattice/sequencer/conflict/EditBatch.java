@@ -27,9 +27,6 @@ final class EditBatch {
 
     final List<LoggedEdit> edits = new ArrayList<>();
 
-    /** The entries of {@link #edits} that have a pending check of feature level 4 or below. */
-    final List<Long> pendingCheckSeqs = new ArrayList<>();
-
     private final long afterSeq;
     private final long cachedSeq;
     private final Map<String, Long> costsByUser = new LinkedHashMap<>();
@@ -57,10 +54,8 @@ final class EditBatch {
             });
         }
         DocumentReader.EditVisitor visitor = (seq, entry, provenance) -> {
-            Originals originals = pendingOriginals.get(seq);
-            if (originals != null) {
-                pendingCheckSeqs.add(seq);
-            }
+            // Only an entry of release 0.4.0 has a pending check and no provenance.
+            Originals originals = provenance.isEmpty() ? pendingOriginals.get(seq) : null;
             LoggedEdit edit = StoredEditLog.decodeEdit(
                     seq, entry, provenance, originals == null ? provenance.originals() : originals);
             int editBytes = entry.delta().length

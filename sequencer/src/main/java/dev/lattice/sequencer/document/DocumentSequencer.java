@@ -367,7 +367,7 @@ final class DocumentSequencer {
             log.appendAuthorName(
                     submission.client().user(), submission.listener().getAuthorName());
             appendFormatCost(accepted);
-            log.appendRecord(recorder.createRecord(submission, accepted));
+            recorder.appendEdit(submission, accepted);
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;
@@ -404,7 +404,7 @@ final class DocumentSequencer {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
         } else {
             client.isRebasing = true;
-            rebaser.rebaseEdit(submission, client, clusterLevel.getLevel(), rebased -> {
+            rebaser.rebaseEdit(submission, client, rebased -> {
                 client.isRebasing = false;
                 if (rebased != null) {
                     client.waitingSubmissions.add(0, rebased);
@@ -441,7 +441,9 @@ final class DocumentSequencer {
     }
 
     private boolean canAppend() {
-        return log.getUncommittedCount() < settings.maxTransformEntries()
+        // An entry can have a second record, such as its provenance or its author's name.
+        return log.getAssignedSeq() - log.getCommittedSeq() < settings.maxTransformEntries()
+                && log.getUncommittedCount() < 2 * settings.maxTransformEntries()
                 && log.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES
                 && log.canAppend();
     }

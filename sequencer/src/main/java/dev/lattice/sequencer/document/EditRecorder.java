@@ -3,12 +3,16 @@ package dev.lattice.sequencer.document;
 import dev.lattice.conflict.RecentRanges;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.store.AttachedProvenances;
 import dev.lattice.store.ClientKey;
 import dev.lattice.store.LogRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what one document logs beside each entry, and whether that entry needs a conflict check. */
@@ -38,17 +42,16 @@ final class EditRecorder {
         return hasSeveralClients;
     }
 
-    /** Returns the record of {@code accepted} as the next entry, which the caller must append. */
-    LogRecord.Edit createRecord(Submission submission, EditPreparation.Accepted accepted) {
+    /** Appends {@code accepted} as the next entry. */
+    void appendEdit(Submission submission, EditPreparation.Accepted accepted) {
         long seq = log.getAssignedSeq() + 1;
         Delta delta = accepted.delta();
         Declaration declaration = accepted.declaration();
-        boolean isDeclared = submission.isDeclaredAt(clusterLevel.getLevel());
-        Originals originals = selectOriginals(submission, seq, isDeclared);
-
-        // Below feature level 5, only its originals keep the first base of a rebased edit.
-        boolean hasReferences =
-                !declaration.references().isEmpty() || !originals.isEmpty() || (isDeclared && submission.isRestore());
+        // The original of a request adds nothing to its declaration.
+        Originals originals = submission.pipelined()
+                ? submission.originals()
+                : new Originals(Originals.NONE.encoded(), submission.originals().readableVersions());
+        boolean hasReferences = !declaration.references().isEmpty() || !originals.isEmpty() || submission.isRestore();
         // The check takes such an insert for a paste if it equals a deletion.
         boolean mayReturnDispute = declaration.isOpaque()
                 && delta.getInsertedLength() > 1
@@ -74,34 +77,47 @@ final class EditRecorder {
             recentRanges.addUnknownEntry(seq);
         }
 
-        Provenance provenance = Provenance.NONE;
-        if (isDeclared) {
-            boolean isKeystroke =
-                    delta.getInsertedLength() <= 1 && delta.getLengthChange() == delta.getInsertedLength();
-            // Any other declaration says no more than its absence.
-            if (isConcurrent || hasReferences || mayReturnDispute || !(declaration.isOpaque() || isKeystroke)) {
-                provenance = new Provenance(declaration.encode(), originals);
-            }
-            originals = Originals.NONE;
-        } else if ((mayCollide && submission.pipelined()) || mayReturnDispute) {
-            originals = originals.withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
+        boolean isKeystroke = delta.getInsertedLength() <= 1 && delta.getLengthChange() == delta.getInsertedLength();
+        // Any other declaration says no more than its absence.
+        Provenance provenance =
+                isConcurrent || hasReferences || mayReturnDispute || !(declaration.isOpaque() || isKeystroke)
+                        ? new Provenance(declaration.encode(), originals)
+                        : Provenance.NONE;
+        boolean needsCheck = mayCollide || hasReferences || mayReturnDispute;
+        String documentId = log.getDocumentId();
+        int schemaVersion = delta.getSchemaVersion();
+        if (clusterLevel.isEnabled(Feature.DECLARATIONS)) {
+            log.appendRecord(new LogRecord.Edit(
+                    documentId, seq, accepted.entry(), schemaVersion, Originals.NONE, provenance, needsCheck));
+            return;
         }
-        boolean needsCheck = isDeclared ? mayCollide || hasReferences || mayReturnDispute : !originals.isEmpty();
-        return new LogRecord.Edit(
-                log.getDocumentId(),
+        var edit = new LogRecord.Edit(
+                documentId,
                 seq,
                 accepted.entry(),
-                delta.getSchemaVersion(),
-                originals,
-                provenance,
-                needsCheck);
+                schemaVersion,
+                needsCheck ? createPendingOriginals(submission, accepted) : Originals.NONE);
+        if (!provenance.isEmpty()) {
+            log.appendRecord(AttachedProvenances.createRecord(edit, provenance));
+        }
+        log.appendRecord(edit);
     }
 
-    /** The original of a request adds nothing to a declaration, nor to an entry that directly follows its base. */
-    private static Originals selectOriginals(Submission submission, long seq, boolean isDeclared) {
-        boolean isOvertaken = submission.rebaseCount() > 0 || submission.baseSeq() < seq - 1;
-        return submission.pipelined() || (isOvertaken && !isDeclared)
-                ? submission.originals()
-                : new Originals(Originals.NONE.encoded(), submission.originals().readableVersions());
+    /** Below feature level 5, these show that an entry needs a check, and let an owner of release 0.4.0 run it. They are not empty. */
+    private static Originals createPendingOriginals(Submission submission, EditPreparation.Accepted accepted) {
+        Originals originals = submission.originals();
+        if (!submission.pipelined() && !originals.isEmpty()) {
+            return originals;
+        }
+        Declaration declaration = accepted.declaration();
+        byte[] outline = declaration.outline();
+        if (submission.rebaseCount() > 0 && outline != null) {
+            var edit = new Original.Edit(submission.continuation(), outline);
+            originals = originals.withProvisional(
+                    new Original(declaration.screenSeq(), submission.clientSeq(), List.of(edit)));
+        }
+        originals = originals.withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
+        // An original above the size limit is omitted, and one without edits is ignored.
+        return originals.isEmpty() ? originals.withTimely(new Original(1, 1, List.of())) : originals;
     }
 }

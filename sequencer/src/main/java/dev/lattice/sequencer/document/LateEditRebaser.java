@@ -61,8 +61,7 @@ final class LateEditRebaser {
     }
 
     /** Passes {@code onDone} the admitted replacement of {@code submission}, or null once its listener has been told why not. */
-    void rebaseEdit(
-            Submission submission, ClientState client, int featureLevel, Consumer<@Nullable Submission> onDone) {
+    void rebaseEdit(Submission submission, ClientState client, Consumer<@Nullable Submission> onDone) {
         long lastSeq = log.getCommittedSeq();
         long entryCount = lastSeq - submission.baseSeq();
         boolean isLookup = submission.pipelined() && submission.isSmall() && entryCount <= MAX_LOOKUP_ENTRY_COUNT;
@@ -72,7 +71,7 @@ final class LateEditRebaser {
                 .readCommitted(
                         job,
                         isLookup ? TaskClass.LOOKUP : TaskClass.HISTORY,
-                        reader -> transformEdit(reader, submission, lastSeq, maxCost, featureLevel),
+                        reader -> transformEdit(reader, submission, lastSeq, maxCost),
                         result -> {
                             Submission.Listener listener = finishJob(submission);
                             Submission rebased = result.rebased();
@@ -100,14 +99,13 @@ final class LateEditRebaser {
                         });
     }
 
-    private static Result transformEdit(
-            DocumentReader reader, Submission submission, long lastSeq, long maxCost, int featureLevel) {
+    private static Result transformEdit(DocumentReader reader, Submission submission, long lastSeq, long maxCost) {
         if (submission.isRestore() && containsRestore(reader, submission.baseSeq(), lastSeq)) {
             return new Result(null, Submission.Refusal.CONCURRENT_RESTORE);
         }
         return Edits.rebaseEdit(
                         reader, submission.delta(), submission.continuation(), submission.baseSeq(), lastSeq, maxCost)
-                .map(delta -> new Result(submission.withBase(lastSeq, delta, featureLevel), null))
+                .map(delta -> new Result(submission.withBase(lastSeq, delta), null))
                 .orElse(new Result(null, Submission.Refusal.BASE_TOO_OLD));
     }
 

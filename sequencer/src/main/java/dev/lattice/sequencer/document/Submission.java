@@ -2,9 +2,7 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Declaration;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
-import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.RestoreClientId;
@@ -14,7 +12,6 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.store.ClientKey;
 import dev.lattice.store.ClientRecord;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,17 +57,10 @@ public record Submission(
                 listener);
     }
 
-    /** Returns this edit after a rebase to {@code newBaseSeq}, with its earlier form in the declaration or in an original. */
-    Submission withBase(long newBaseSeq, byte[] newDelta, int featureLevel) {
-        Originals newOriginals = originals;
-        byte[] newDeclaration = declaration;
+    /** Returns this edit after a rebase to {@code newBaseSeq}, with its earlier form in the declaration. */
+    Submission withBase(long newBaseSeq, byte[] newDelta) {
         // An invalid edit comes back as the same array.
-        if (newDelta != delta && isDeclaredAt(featureLevel)) {
-            newDeclaration = rebaseDeclaration(newDelta);
-        } else if (newDelta != delta && pipelined && rebaseCount == 0) {
-            newOriginals = originals.withProvisional(new Original(
-                    baseSeq, clientSeq, List.of(Original.Edit.fromDelta(continuation, DeltaCodec.decode(delta)))));
-        }
+        byte[] newDeclaration = newDelta == delta ? declaration : rebaseDeclaration(newDelta);
         return new Submission(
                 client,
                 clientSeq,
@@ -78,7 +68,7 @@ public record Submission(
                 newDelta,
                 continuation,
                 pipelined,
-                newOriginals,
+                originals,
                 newDeclaration,
                 rebaseCount + 1,
                 listener);
@@ -93,11 +83,6 @@ public record Submission(
             // The sequencer rejects this edit.
             return declaration;
         }
-    }
-
-    /** Returns whether to log a declaration. A gateway that forwards one may have learned of the level first. */
-    boolean isDeclaredAt(int featureLevel) {
-        return declaration.length > 0 || Feature.DECLARATIONS.isEnabledAt(featureLevel);
     }
 
     /** Returns the client's declaration or a derived one. Throws {@link MalformedDataException}. */

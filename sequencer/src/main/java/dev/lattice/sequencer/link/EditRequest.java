@@ -2,7 +2,6 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RestoreClientId;
@@ -158,7 +157,6 @@ final class EditRequest implements Submission.Listener {
     private byte[] declareChoice() {
         if (baseSeq < 1
                 || RestoreClientId.isRestore(client.clientId())
-                || !context.directory().isEnabled(Feature.DECLARATIONS)
                 || !document.getCommittedHead().conflicts().hasHadConflicts()) {
             return Provenance.NONE.declaration();
         }

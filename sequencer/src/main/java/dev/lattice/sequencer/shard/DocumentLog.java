@@ -4,6 +4,7 @@ import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.store.AttachedProvenances;
 import dev.lattice.store.ConflictState;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.DocumentVersion;
@@ -61,6 +62,8 @@ public final class DocumentLog {
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
     private @Nullable List<Waiter> openWaiters;
     private @Nullable DocumentHead committedHead;
+    /** The last committed record, if it may have the provenance of the next. */
+    private @Nullable LogRecord lastCommittedName;
 
     private long assignedSeq;
     private boolean freezeAppended;
@@ -363,8 +366,10 @@ public final class DocumentLog {
             uncommittedBytes -= numbered.entry().length;
         }
         if (record instanceof LogRecord.Edit edit) {
-            listeners.forEach(listener -> listener.onEditCommitted(edit));
+            LogRecord.Edit joined = AttachedProvenances.joinRecords(lastCommittedName, edit);
+            listeners.forEach(listener -> listener.onEditCommitted(joined));
         }
+        lastCommittedName = record instanceof LogRecord.VersionName ? record : null;
         boolean isFirst = !hasUnannouncedCommit;
         hasUnannouncedCommit = true;
         return isFirst;

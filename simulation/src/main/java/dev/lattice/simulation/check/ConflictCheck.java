@@ -8,6 +8,7 @@ import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.sequencer.conflict.ConflictChecker;
 import dev.lattice.sequencer.conflict.StoredEditLog;
+import dev.lattice.store.AttachedProvenances;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that no fault loses a check or a conflict: the stored state must give what one detector finds in the whole log. */
 final class ConflictCheck {
@@ -26,8 +28,7 @@ final class ConflictCheck {
     private final NavigableSet<Long> pendingSeqs = new TreeSet<>();
     private boolean hasMarks;
 
-    /** Below feature level 5, the log keeps less than a detector knows. */
-    private boolean hasUndeclaredCheck;
+    private @Nullable LogRecord previousRecord;
 
     ConflictCheck(String documentId) {
         this.documentId = documentId;
@@ -42,17 +43,15 @@ final class ConflictCheck {
         if (record instanceof LogRecord.CheckCompletion completion) {
             pendingSeqs.headSet(completion.seq(), true).clear();
         } else if (record instanceof LogRecord.Edit edit) {
-            Provenance provenance = edit.provenance();
+            Provenance provenance =
+                    AttachedProvenances.joinRecords(previousRecord, edit).provenance();
             edits.add(StoredEditLog.decodeEdit(
-                    edit.seq(),
-                    Entry.readFrom(new ByteReader(edit.entry())),
-                    provenance,
-                    provenance.isEmpty() ? edit.originals() : provenance.originals()));
-            hasUndeclaredCheck |= !edit.originals().isEmpty();
+                    edit.seq(), Entry.readFrom(new ByteReader(edit.entry())), provenance, provenance.originals()));
             if (edit.needsCheck()) {
                 pendingSeqs.add(edit.seq());
             }
         }
+        previousRecord = record;
     }
 
     boolean hasMarks() {
@@ -78,11 +77,7 @@ final class ConflictCheck {
         detector.advanceTo(log, edits.size() + 1L);
         List<OpenConflict> expected = detector.listConflicts();
         List<OpenConflict> actual = ConflictChecker.readConflicts(documentId, reader);
-        boolean isCorrect = hasUndeclaredCheck
-                ? expected.stream()
-                        .allMatch(conflict -> actual.stream()
-                                .anyMatch(other -> other.start() <= conflict.end() && conflict.start() <= other.end()))
-                : describeConflicts(actual).equals(describeConflicts(expected));
+        boolean isCorrect = describeConflicts(actual).equals(describeConflicts(expected));
         if (!isCorrect || (isSealed && !expected.isEmpty())) {
             throw createViolation("has the conflicts %s instead of %s, with isSealed=%b"
                     .formatted(describeConflicts(actual), describeConflicts(expected), isSealed));

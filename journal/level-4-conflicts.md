@@ -1,0 +1,44 @@
+# The same conflicts at feature level 4
+
+## Problem
+
+In 12 of 16,000 simulator seeds, a new owner listed other conflicts than one detector that had read the whole log. All 12 started below level 5, as a third of the seeds do. Two cases that release 0.4.0 marked were also unmarked at level 4.
+
+The detector's result depends on each entry's declaration, and on disputes of deleted text. Level 4 kept neither: a checked original was erased, and only open conflicts were stored. So the result depended on when a worker was loaded.
+The simulator hid most of that, because at level 4 it required only an overlapping mark for each expected one.
+
+## Options
+
+[The worker's entry](conflict-worker.md) had concluded that the formats of 0.4.0 cannot hold this, because its replicas encode each record again. That was wrong. They also store values which no reader visits.
+
+| Carrier | Verdict |
+|---|---|
+| Fields appended to an edit | A replica of 0.4.0 drops them, so the replicas would differ |
+| Pending checks that are never completed | The completion of the last one deletes it |
+| `Restoration`, which stores any key | An owner of 0.4.0 takes the document for unusable while the record is unapplied |
+| `ContentPart` | Its bytes postpone the next snapshot |
+| **The name of version 2^62 + `seq`** | Chosen for a provenance. It is ordered by `seq`, changes no head, and lists end at the head |
+| **A mark whose ID was removed before** | Chosen for the checkpoint. It is replaced in place, and sets `hasHadConflicts`, as a checkpoint must |
+
+Marking every doubtful edit instead would have needed no format, but a loaded worker cannot tell which entries have lost an original.
+
+## Design
+
+Both levels now give the detector the same input, and differ only in how that is encoded. The owner's separate rules for level 4 are deleted: when a check is due, what a rebase keeps, and how long a worker lives.
+
+- A provenance precedes its entry, and has that entry's checksum, because a failover can keep the first record alone.
+- An entry that needs a check still carries originals, and each open conflict is still stored as a mark. An owner of 0.4.0 continues from those.
+- The checkpoint precedes the marks, and lists their fingerprints before and after. Any other mark is therefore from 0.4.0, and is added. A listed mark that is removed was dismissed there.
+- A mark that 0.4.0 has ended by a deletion is added in the last version that had its text, so a cut before the upgrade and a paste after it keep the mark.
+
+A repair is now possible at level 4. Before, its declaration would have selected a record kind that 0.4.0 does not know.
+
+**Cost.** At level 4, one more record and key for each concurrent edit, and one scan for each read of stored declarations at any level.
+
+## Result
+
+The simulator now requires equal IDs and ranges at every level. The two deleted tests are back, and two others no longer expect less at level 4.
+
+## What no format can fix
+
+An owner of 0.4.0 erases the originals that it has checked, and follows only open conflicts of an upgraded owner. While it is the owner, text that was cut under the upgraded one is pasted unmarked. The next upgraded owner marks it, within 4,096 entries.
