@@ -78,11 +78,21 @@ abstract class LoadClient {
         }
     }
 
-    final void recordDisconnect(long elapsedNanos) {
-        if (disconnectedNanos == NEVER) {
-            disconnectedNanos = elapsedNanos;
-            loop.measurements.addCount(Counter.DISCONNECTS, 1);
+    /** Returns false if the client has not resumed since its previous disconnect, which is the one that counts. */
+    final boolean recordDisconnect(long elapsedNanos) {
+        if (disconnectedNanos != NEVER) {
+            return false;
         }
+        disconnectedNanos = elapsedNanos;
+        loop.measurements.addCount(Counter.DISCONNECTS, 1);
+        return true;
+    }
+
+    /** Omits the gateway's URL and the document's ID from {@code cause}, so that equal causes are counted together. */
+    final void recordDisconnectCause(long elapsedNanos, String cause) {
+        String phase = elapsedNanos < 0 ? "before" : elapsedNanos < loop.getStopNanos() ? "during" : "after";
+        loop.measurements.addDisconnectCause(
+                phase + " typing: " + cause.replaceFirst("^\\w+://\\S+: ", "").replace(documentId, "ID"), 1);
     }
 
     final void recordResume(long elapsedNanos) {

@@ -111,7 +111,12 @@ final class SdkClient extends LoadClient {
                 report.required("savedEdits").forEach(this::recordSavedEdit);
                 recordDeliveries(report.required("deliveries"));
             }
-            case "offline" -> recordDisconnect(readNanos(report.required("micros")));
+            case "offline" -> {
+                long elapsedNanos = readNanos(report.required("micros"));
+                if (recordDisconnect(elapsedNanos)) {
+                    recordDisconnectCause(elapsedNanos, "The " + process.name + " went offline");
+                }
+            }
             case "online" -> recordResume(readNanos(report.required("micros")));
             case "content" -> {
                 getStream().advanceTo(report.required("seq").asLong());

@@ -117,8 +117,11 @@ class SimulatedClient extends LoadClient implements DocumentListener {
 
     @Override
     public final void onStatusChange(ClientStatus status) {
-        if (status == ClientStatus.OFFLINE) {
-            recordDisconnect(loop.getElapsedNanos());
+        long elapsedNanos = loop.getElapsedNanos();
+        if (status == ClientStatus.OFFLINE && recordDisconnect(elapsedNanos)) {
+            lastFailure = "The client reconnected by itself";
+            // The client reports a failure after the status, in the same task.
+            loop.execute(() -> recordDisconnectCause(elapsedNanos, lastFailure));
         }
     }
 

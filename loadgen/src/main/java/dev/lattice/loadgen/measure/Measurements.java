@@ -32,12 +32,17 @@ public final class Measurements {
 
     public static final String LOCAL_PAINT = "browser, local keystroke to paint";
 
+    private static final int MAX_CAUSE_COUNT = 100;
+
     /** For the browser and each SDK build, one sample at each boundary of the measured period's intervals. */
     @JsonProperty
     private final Map<String, List<CostSample>> costs = new TreeMap<>();
 
     @JsonProperty
     private final Map<String, LatencyTimeline> timelines;
+
+    @JsonProperty
+    private final Map<String, Long> disconnectCauses = new TreeMap<>();
 
     private final long[] counts = new long[Counter.values().length];
 
@@ -49,7 +54,9 @@ public final class Measurements {
     public Measurements(
             @JsonProperty("timelines") Map<String, LatencyTimeline> timelines,
             @JsonProperty("counts") Map<Counter, Long> counts,
-            @JsonProperty("costs") Map<String, List<CostSample>> costs) {
+            @JsonProperty("costs") Map<String, List<CostSample>> costs,
+            @JsonProperty("disconnectCauses") Map<String, Long> disconnectCauses) {
+        this.disconnectCauses.putAll(disconnectCauses);
         this.timelines = new TreeMap<>(timelines);
         this.costs.putAll(costs);
         counts.forEach((counter, count) -> this.counts[counter.ordinal()] = count);
@@ -103,7 +110,18 @@ public final class Measurements {
         return countsByCounter;
     }
 
+    /** Counts lost connections under {@code cause}, or under a common key after {@link #MAX_CAUSE_COUNT} distinct ones. */
+    public void addDisconnectCause(String cause, long count) {
+        boolean isListed = disconnectCauses.size() < MAX_CAUSE_COUNT || disconnectCauses.containsKey(cause);
+        disconnectCauses.merge(isListed ? cause : "other causes", count, Long::sum);
+    }
+
+    public Map<String, Long> getDisconnectCauses() {
+        return disconnectCauses;
+    }
+
     public void addAll(Measurements other) {
+        other.disconnectCauses.forEach(this::addDisconnectCause);
         other.timelines.forEach((name, timeline) -> getTimeline(name).addAll(timeline));
         other.costs.forEach(this::addCosts);
         Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
@@ -113,8 +131,9 @@ public final class Measurements {
     public Measurements drain() {
         var drainedTimelines = new TreeMap<>(timelines);
         drainedTimelines.replaceAll((name, timeline) -> timeline.drain());
-        var drained = new Measurements(drainedTimelines, getCounts(), costs);
+        var drained = new Measurements(drainedTimelines, getCounts(), costs, disconnectCauses);
         costs.clear();
+        disconnectCauses.clear();
         Arrays.fill(counts, 0);
         return drained;
     }
@@ -122,6 +141,6 @@ public final class Measurements {
     public Measurements reducePrecision(int bits) {
         var reducedTimelines = new TreeMap<>(timelines);
         reducedTimelines.replaceAll((name, timeline) -> timeline.reducePrecision(bits));
-        return new Measurements(reducedTimelines, getCounts(), costs);
+        return new Measurements(reducedTimelines, getCounts(), costs, disconnectCauses);
     }
 }

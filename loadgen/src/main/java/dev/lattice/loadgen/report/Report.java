@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param leftOut the deliveries to which promise 5 was not applied
  * @param clientCosts for the browser and each SDK build, the intervals of the measured period
  * @param convergenceMillis from the end of typing until the last copy was current
+ * @param disconnectCauses the number of lost connections by phase and cause
  */
 public record Report(
         Verdict verdict,
@@ -36,6 +37,7 @@ public record Report(
         List<TargetResult> targets,
         long convergenceMillis,
         Map<Counter, Long> counts,
+        Map<String, Long> disconnectCauses,
         double generatorCores,
         double busiestGeneratorThreadShare,
         @Nullable Server server,

@@ -85,6 +85,7 @@ public final class ReportFormatter {
         appendLine(
                 "%,d lost connections, %,d resumes by snapshot; copies current %,d ms after typing stopped",
                 getCount(Counter.DISCONNECTS), getCount(Counter.RESUME_SNAPSHOTS), report.convergenceMillis());
+        report.disconnectCauses().forEach((cause, count) -> appendLine("  %,d lost %s", count, cause));
         appendLine(
                 "Messages per second to Java clients: %,d edits, %,d heartbeats, %,d presence, %,d other",
                 getCount(Counter.RECEIVED_EDIT_MESSAGES) / durationSeconds,

@@ -149,6 +149,7 @@ public final class ResultMerger {
                 targets,
                 Math.max(0, lastApplyMillis - workload.computeStopSecond() * 1000L),
                 measurements.getCounts(),
+                measurements.getDisconnectCauses(),
                 generatorCpuSeconds / workload.durationSeconds(),
                 busiestThreadShare,
                 serverUsage == null ? null : summarizeServer(serverUsage),
