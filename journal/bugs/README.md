@@ -363,6 +363,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [text-input-across-lines](text-input-across-lines.md) | text from an input method was saved wrongly over several paragraphs |
 | [third-user-choice-ends-two-conflicts](third-user-choice-ends-two-conflicts.md) | a third user's choice also ended another conflict on the same range |
 | [timely-letters-unmarked](timely-letters-unmarked.md) | simultaneous changes to one word stayed unmarked without an SDK |
+| [timeout-before-poll](timeout-before-poll.md) | a busy Java client left gateways whose heartbeats it had not read |
 | [together-1](together-1.md) | an offline undo deleted a letter that another user had saved |
 | [together-2](together-2.md) | undo did not bring back a word that another user's text contained |
 | [together-3](together-3.md) | the text moved under a reader in Chromium |

@@ -34,10 +34,17 @@ final class GatewayConnection implements ClientTransport.Listener {
     private static final long IDLE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long SILENCE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    /** A timer that is this late shows that the process was stalled, and may not have read what arrived meanwhile. */
+    /**
+     * A busy or stalled loop can run a timer before it reads what has arrived. So a first check, this long before the
+     * deadline, only schedules the deciding one, which follows a poll of the socket.
+     */
+    private static final long SILENCE_CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** The confirmation after a timer that is this late, because a stall may have delayed the network too. */
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final long PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(25);
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final EventLoop loop;
     private final URI gatewayUrl;
@@ -49,6 +56,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     private long roundTripNanos;
     private long allowedSilenceNanos;
     private long lastReceivedNanos;
+    private long confirmationNanos = NEVER;
     private long lastSentNanos;
     private boolean readingPaused;
     private boolean upgraded;
@@ -56,7 +64,6 @@ final class GatewayConnection implements ClientTransport.Listener {
     private @Nullable ByteWriter queuedReports;
 
     private boolean receivingParts;
-    private boolean deadlineExtended;
     private boolean hasSlowEdit;
     private boolean downgraded;
     private boolean timedOut;
@@ -152,7 +159,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     void setReadingPaused(boolean paused) {
         if (paused != readingPaused) {
             readingPaused = paused;
-            lastReceivedNanos = loop.getNanoTime();
+            onReadProgress();
             socket.setReadingPaused(paused);
             scheduleCheck();
         }
@@ -202,7 +209,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     @Override
     public void onReadProgress() {
         lastReceivedNanos = loop.getNanoTime();
-        deadlineExtended = false;
+        confirmationNanos = NEVER;
     }
 
     @Override
@@ -249,11 +256,10 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     private void checkDeadlines() {
         long nowNanos = loop.getNanoTime();
-        if (!deadlineExtended && nowNanos - lastReceivedNanos >= allowedSilenceNanos + STALL_NANOS) {
-            deadlineExtended = true;
-            lastReceivedNanos = nowNanos - allowedSilenceNanos + STALL_NANOS;
-        }
-        if (!readingPaused && nowNanos - lastReceivedNanos >= allowedSilenceNanos) {
+        long overdueNanos = nowNanos - computeSilenceDeadlineNanos();
+        if (overdueNanos >= 0 && confirmationNanos == NEVER) {
+            confirmationNanos = nowNanos + (overdueNanos > STALL_NANOS ? STALL_NANOS : SILENCE_CONFIRMATION_NANOS);
+        } else if (overdueNanos >= 0) {
             timedOut = true;
             handler.onFailure(
                     this, "Nothing received for " + TimeUnit.NANOSECONDS.toMillis(allowedSilenceNanos) + " ms", true);
@@ -266,7 +272,16 @@ final class GatewayConnection implements ClientTransport.Listener {
     }
 
     private void scheduleCheck() {
-        long pingNanos = upgraded ? lastSentNanos + PING_INTERVAL_NANOS : Long.MAX_VALUE;
-        timer.scheduleBy(readingPaused ? pingNanos : Math.min(pingNanos, lastReceivedNanos + allowedSilenceNanos));
+        long pingNanos = upgraded ? lastSentNanos + PING_INTERVAL_NANOS : NEVER;
+        timer.scheduleBy(Math.min(pingNanos, computeSilenceDeadlineNanos()));
+    }
+
+    private long computeSilenceDeadlineNanos() {
+        if (readingPaused) {
+            return NEVER;
+        }
+        return confirmationNanos != NEVER
+                ? confirmationNanos
+                : lastReceivedNanos + allowedSilenceNanos - SILENCE_CONFIRMATION_NANOS;
     }
 }

@@ -98,6 +98,20 @@ class ClientConnectionTest {
         assertThat(socket.closed).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5500, 5600, 5749, 5751, 8000})
+    void keepsConnectionWhoseHeartbeatIsUnreadWhenItsTimerRuns(int busyMillis) {
+        FakeSocket socket = fixture.openDocument("\n");
+
+        fixture.loop.pause();
+        fixture.advanceMillis(busyMillis);
+        fixture.loop.resume();
+        socket.deliverMessages(new ServerMessage.Heartbeat(1, 4000, false, 0));
+        fixture.advanceMillis(5400);
+
+        assertThat(socket.closed).isFalse();
+    }
+
     @Test
     void leavesGatewayThatSendsHeartbeatsButAnswersNoEdit() {
         FakeSocket socket = fixture.openDocument("\n");

@@ -92,7 +92,6 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     }
 
     private void runTurn(ChannelHandlerContext context) {
-
         for (int count = 0; !isBacklogged() && count < REGISTRATIONS_PER_TURN && !waitingChannels.isEmpty(); count++) {
             registerChannel(waitingChannels.remove());
         }

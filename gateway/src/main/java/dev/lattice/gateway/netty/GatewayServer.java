@@ -110,10 +110,14 @@ public final class GatewayServer implements AutoCloseable {
     @Override
     public void close() {
         stopping = true;
-        workers.forEach(worker -> worker.loop().close());
+        // Channels pass from the acceptor through the handshakes to the workers, so each stage stops before the next.
+        if (serverChannel.isRegistered() && serverChannel.isOpen()) {
+            serverChannel.close().awaitUninterruptibly();
+        }
         if (handshakes != null) {
             handshakes.close();
         }
+        workers.forEach(worker -> worker.loop().close());
     }
 
     private void startWorkers(OriginPolicy origins, MeterRegistry registry) {

@@ -193,7 +193,7 @@ final class ClientPopulation {
             GeneratorLoop loop, Function<GeneratorLoop, T> createClient, Consumer<T> start) {
         CompletableFuture<Boolean> clockStart = clockStarts.get(loops.indexOf(loop));
         long globalIndex = (long) clientCount++ * plan.generatorCount() + generatorIndex;
-        loop.scheduleAfter(
+        loop.scheduleOpen(
                 TimeUnit.SECONDS.toNanos(globalIndex) / plan.workload().connectionsPerSecond(), () -> {
                     T client = createClient.apply(loop);
                     client.open(() -> {

@@ -17,6 +17,7 @@ import dev.lattice.runtime.netty.NettyEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -57,6 +58,7 @@ final class GeneratorLoop implements AutoCloseable {
     private final NettyEventLoop loop;
     private final ClientTransport transport;
     private final Map<List<Integer>, ClientEnvironment> environments = new HashMap<>();
+    private final ArrayDeque<Runnable> dueOpens = new ArrayDeque<>();
     private final Set<LoadClient> clients = new LinkedHashSet<>();
     private final Map<String, List<ClientHistory>> closedClients = new HashMap<>();
     private final Map<ActiveDocument, DeliveryTimer> deliveryTimers = new HashMap<>();
@@ -98,6 +100,8 @@ final class GeneratorLoop implements AutoCloseable {
 
     @Override
     public void close() {
+        // A client whose socket the loop's shutdown closes would reconnect on that loop.
+        loop.execute(this::closeAllClients);
         loop.close();
     }
 
@@ -122,6 +126,19 @@ final class GeneratorLoop implements AutoCloseable {
 
     void scheduleAfter(long delayNanos, Runnable task) {
         loop.schedule(delayNanos, task);
+    }
+
+    /**
+     * Runs {@code open} after {@code delayNanos}, or later if the loop is behind: it reads its sockets between two opens.
+     * Otherwise a backlog of TLS handshakes would make them time out, and their retries would add to it.
+     */
+    void scheduleOpen(long delayNanos, Runnable open) {
+        loop.schedule(delayNanos, () -> {
+            dueOpens.add(open);
+            if (dueOpens.size() == 1) {
+                loop.schedule(0, this::runDueOpen);
+            }
+        });
     }
 
     /** Runs {@code task} at a time since typing started, unless that is after typing has stopped. */
@@ -204,6 +221,13 @@ final class GeneratorLoop implements AutoCloseable {
     Map<String, List<ClientHistory>> closeAllClients() {
         List.copyOf(clients).forEach(client -> closeClient(client, true));
         return closedClients;
+    }
+
+    private void runDueOpen() {
+        dueOpens.remove().run();
+        if (!dueOpens.isEmpty()) {
+            loop.schedule(0, this::runDueOpen);
+        }
     }
 
     private void countIfMeasured(Counter counter) {
