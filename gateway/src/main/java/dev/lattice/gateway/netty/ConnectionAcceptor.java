@@ -110,6 +110,13 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     }
 
     private void registerChannel(SocketChannel accepted) {
+        if (handshakes != null && NettyTransport.isClosedByPeer(accepted)) {
+            // Its client has timed out in the queue. Handshakes for such clients would make all later ones time out
+            // too.
+            accepted.unsafe().closeForcibly();
+            limit.removeConnection();
+            return;
+        }
         Worker worker = workers.get(nextWorkerIndex);
         nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
         accepted.config().setRecvByteBufAllocator(READ_ALLOCATOR);

@@ -197,6 +197,7 @@ final class ClientPopulation {
                 TimeUnit.SECONDS.toNanos(globalIndex) / plan.workload().connectionsPerSecond(), () -> {
                     T client = createClient.apply(loop);
                     client.open(() -> {
+                        loop.finishOpen();
                         openedCount.incrementAndGet();
                         clockStart.thenRun(() -> loop.execute(() -> start.accept(client)));
                     });

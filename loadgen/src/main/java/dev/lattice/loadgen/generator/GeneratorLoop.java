@@ -48,6 +48,7 @@ final class GeneratorLoop implements AutoCloseable {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_PENDING_OPEN_COUNT = 32;
 
     final Measurements measurements = new Measurements();
     final Violations violations;
@@ -67,6 +68,7 @@ final class GeneratorLoop implements AutoCloseable {
     private final long stopNanos;
     private @Nullable RunClock clock;
     private long lastApplyNanos;
+    private int pendingOpenCount;
 
     GeneratorLoop(
             String threadName,
@@ -101,7 +103,10 @@ final class GeneratorLoop implements AutoCloseable {
     @Override
     public void close() {
         // A client whose socket the loop's shutdown closes would reconnect on that loop.
-        loop.execute(this::closeAllClients);
+        loop.execute(() -> {
+            dueOpens.clear();
+            closeAllClients();
+        });
         loop.close();
     }
 
@@ -129,16 +134,19 @@ final class GeneratorLoop implements AutoCloseable {
     }
 
     /**
-     * Runs {@code open} after {@code delayNanos}, or later if the loop is behind: it reads its sockets between two opens.
-     * Otherwise a backlog of TLS handshakes would make them time out, and their retries would add to it.
+     * Runs {@code open} after {@code delayNanos}, or later if {@link #MAX_PENDING_OPEN_COUNT} opens await their
+     * {@link #finishOpen}. Otherwise a backlog of TLS handshakes would make them time out, and retries would add to it.
      */
     void scheduleOpen(long delayNanos, Runnable open) {
         loop.schedule(delayNanos, () -> {
             dueOpens.add(open);
-            if (dueOpens.size() == 1) {
-                loop.schedule(0, this::runDueOpen);
-            }
+            startDueOpen();
         });
+    }
+
+    void finishOpen() {
+        pendingOpenCount--;
+        startDueOpen();
     }
 
     /** Runs {@code task} at a time since typing started, unless that is after typing has stopped. */
@@ -223,10 +231,10 @@ final class GeneratorLoop implements AutoCloseable {
         return closedClients;
     }
 
-    private void runDueOpen() {
-        dueOpens.remove().run();
-        if (!dueOpens.isEmpty()) {
-            loop.schedule(0, this::runDueOpen);
+    private void startDueOpen() {
+        if (pendingOpenCount < MAX_PENDING_OPEN_COUNT && !dueOpens.isEmpty()) {
+            pendingOpenCount++;
+            dueOpens.remove().run();
         }
     }
 

@@ -28,6 +28,8 @@ public final class NettyTransport {
     private static final IntegerUnixChannelOption TCP_RTO_MAX_MS =
             new IntegerUnixChannelOption("LATTICE_TCP_RTO_MAX_MS", 6, 44);
 
+    private static final int TCP_ESTABLISHED = 1;
+
     // Offsets in Linux's struct tcp_info.
     private static final int TOTAL_RETRANS_OFFSET = 100;
     private static final int DATA_SEGS_OUT_OFFSET = 156;
@@ -56,6 +58,12 @@ public final class NettyTransport {
         return new SegmentCounts(
                 Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT_OFFSET)),
                 info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET));
+    }
+
+    /** Returns whether the peer has closed or reset the connection, even behind unread input. Only epoll can tell. */
+    public static boolean isClosedByPeer(SocketChannel channel) {
+        return channel instanceof EpollSocketChannel epollChannel
+                && epollChannel.tcpInfo().state() != TCP_ESTABLISHED;
     }
 
     static IoHandlerFactory createIoHandlerFactory() {
