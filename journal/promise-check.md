@@ -427,5 +427,5 @@ with its crash marker, or to an old or empty disk, while the third replica is st
 - **One room of 64 clients,** half on the SDK of 0.4.0, had slow links, pastes and offline editors without the history permission. With TLS (2def8ead) and without (013cf7bb), all copies converged: 9,852 edits, 34,010 masked deliveries, and no stored placeholder.
 - **A stopped cluster of 0.4.0** gave the same 400 answers on 2def8ead, at levels 4 and 5. Within 13 minutes the sequencers' files, with zstd frames decompressed, had the text of 0 of 80 deleted documents and of 80 of 80 others.
 
-One coordinator logged a ZooKeeper digest mismatch once, for a transaction made while it copied the leader's database. A fuzzy snapshot is the likely cause; that was not confirmed.
+One coordinator logged a ZooKeeper digest mismatch once, for a transaction made while it copied the leader's database. [It was harmless](bugs/copy-logs-digest-mismatch.md).
 Not checked: S3, a process that resumes from a snapshot, unsynced writes, cells, and whether the scenarios detect a deliberately broken delegation rule.

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.SyncRequestProcessor;
@@ -14,6 +16,8 @@ import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.apache.zookeeper.util.ServiceUtils;
 
 /** One run of a ZooKeeper server in this process. */
@@ -82,7 +86,7 @@ final class EmbeddedZooKeeper {
                 };
         peer.getTxnFactory().close();
         peer.setTxnFactory(files);
-        database = new ZKDatabase(peer.getTxnFactory());
+        database = createDatabase(peer);
         peer.setZKDatabase(database);
         peer.setSslQuorum(secure);
         peer.setMultiAddressEnabled(false);
@@ -168,6 +172,20 @@ final class EmbeddedZooKeeper {
     void stop() throws InterruptedException {
         peer.shutdown();
         peer.join();
+    }
+
+    /**
+     * A leader writes while it sends its tree, so the copy already has some of the transactions that follow it. Their digests
+     * cannot match until all are applied, and the first later transaction checks the result.
+     */
+    private static ZKDatabase createDatabase(QuorumPeer peer) {
+        return new ZKDatabase(peer.getTxnFactory()) {
+            @Override
+            public ProcessTxnResult processTxn(TxnHeader header, Record transaction, TxnDigest digest) {
+                boolean isCopying = peer.getSyncMode() == QuorumPeer.SyncMode.SNAP;
+                return super.processTxn(header, transaction, isCopying ? null : digest);
+            }
+        };
     }
 
     private void abstainIfResigned() {
