@@ -267,7 +267,7 @@ A model that wrote none of them read the changed fault tests, oracles and load g
 An owner that resumed with the entry in memory passed the rollback check, withdrew the delegation with the old position, and crashed before its fsync. It then formed a quorum with the absent replica.
 "Withdraw a delegation with the position that its delegate holds" fixes that, with a scripted test.
 
-The model has no unsynced writes, and `RandomRollbackTest` stalls no disk. A variant of that test appended just before the snapshot, then stalled and killed the restored node. It lost an entry in 3 of 2,500 seeds before the fix, and in none of 10,000 after it. It was not kept.
+The model has no unsynced writes, and `RandomRollbackTest` stalls no disk. A variant of that test appended just before the snapshot, then stalled and killed the restored node. It lost an entry in 3 of 2,500 seeds before the fix, and in none of 10,000 after it. It was not kept; `keepsCommittedEntriesIfResumedProcessNeverSyncs` has since replaced it.
 The reader found no loss in the other differences from the model. With the fix, 500 rollback schedules of the simulator pass.
 
 ### Tests
@@ -279,7 +279,7 @@ The reader found no loss in the other differences from the model. With the fix, 
 | `DelegationTest.withdrawnDelegation…` | Reads the stored record instead of restoring a replica | It requires a position, but not its value. The new scripted test requires the outcome |
 | The model's `two-delegations` and `long-delegation` | Only the first owner delegates, and one given node resumes | Narrower, because [the wider search did not end](delegates.md). `any-delegation` and the earlier instances are unchanged |
 | `SiteTest`, slow or lossy links | Either site may yield, with one gateway or both | Right for loss, and the latency bounds remain. **Weaker than needed** for the three cases of delay alone: in a run, the old assertions passed |
-| `SiteTest`, overload at 100 ms | 4 new connections instead of 1 | **Raised after a failure** at 2, whose cause was not identified. It is no promise, and the defect's 33 still fail |
+| `SiteTest`, overload at 100 ms | 4 new connections instead of 1 | **Raised after a failure** at 2. It is 1 again, now that [the cause](comparing-gateways.md#distant-clients-under-overload) is known |
 | `PortedConflictScenarioTest` | Two expected failures of level 4 were deleted | **Neither was fixed,** and level 4 is supported. The README now lists them, but they have no test |
 | Java oracle | An edit of one new character is a key | Sound. A word that nobody wrote is still a fault |
 | SDK oracle: unseen spaces, the last format, redone keys | Follow the Java oracle or a documented rule | Sound |

@@ -52,3 +52,6 @@ Connections that 18 typists at 80 ms opened in 40 s of `SiteTest`, while every p
 | 300 ms | 77 | 23 | 13 |
 
 The last column also has the one-round rule. Clients of release 0.4.0 behave as before.
+
+Other seeds opened 2 connections at 100 ms, in 2 of 12 runs. The test added the 80 ms after its clients had connected and measured a round trip of 1 ms, so their timeout was 101 ms instead of 180.
+With the distance in place from the start, 27 of 30 seeds open none and 3 open one. Such a comparison falls in the overload's first half second, before the gateway's probes have measured it.

@@ -23,13 +23,9 @@ class RandomRollbackTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void keepsCommittedEntriesAndRecovers(long seed) {
-        var cluster = new LogCluster(seed, 4 + (int) (seed % 3), 3, LogCluster.COMPACTING);
+        LogCluster cluster = startLoadedCluster(seed);
         SplittableRandom random = cluster.getSimulation().getRandom();
         List<TestNode> nodes = cluster.getNodes();
-        nodes.forEach(TestNode::start);
-        cluster.waitUntil("the first owners", cluster::isSettled);
-        cluster.getNetwork().setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(5)));
-        cluster.startLoad(Duration.ofMillis(20L << random.nextInt(4)));
         TestNode restored = nodes.get(random.nextInt(4));
 
         runSteps(cluster, random.nextInt(3), restored);
@@ -42,6 +38,63 @@ class RandomRollbackTest {
         restored.enableSupervisor();
         runSteps(cluster, 1 + random.nextInt(4), restored);
 
+        assertClusterRecovers(cluster);
+    }
+
+    /** The snapshot has entries only in memory, and the resumed process acts on them while its disk is stalled. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void keepsCommittedEntriesIfResumedProcessNeverSyncs(long seed) {
+        LogCluster cluster = startLoadedCluster(seed);
+        SplittableRandom random = cluster.getSimulation().getRandom();
+        List<TestNode> nodes = cluster.getNodes();
+        TestNode restored = nodes.get(random.nextInt(3));
+        TestNode absent = nodes.get((nodes.indexOf(restored) + 1 + random.nextInt(2)) % 3);
+        if (random.nextBoolean()) {
+            absent.kill();
+        } else {
+            absent.getDisk().setStalled(true);
+        }
+        cluster.runFor(Duration.ofMillis(random.nextInt(5000)));
+        if (random.nextInt(4) > 0) {
+            cluster.stopLoad();
+        }
+
+        cluster.streamShards().forEach(shard -> restored.getUser().tryAppend(shard, 20));
+        Runnable restoreSnapshot = restored.saveMachine();
+        cluster.runFor(Duration.ofMillis(random.nextInt(500)));
+        nodes.stream().filter(node -> node == restored || random.nextInt(8) > 0).forEach(TestNode::kill);
+        absent.kill();
+        // Nodes that are no replicas may be delegates.
+        nodes.stream().skip(3).filter(node -> random.nextInt(4) > 0).forEach(TestNode::start);
+        cluster.runFor(Duration.ofMillis(random.nextInt(3000)));
+
+        restoreSnapshot.run();
+        restored.enableSupervisor();
+        restored.getDisk().setStalled(true);
+        cluster.runFor(Duration.ofMillis(random.nextInt(3000)));
+        restored.kill();
+        for (TestNode node : List.of(restored, absent)) {
+            node.getDisk().setStalled(false);
+            node.start();
+        }
+        cluster.runFor(Duration.ofMillis(random.nextInt(8000)));
+        runSteps(cluster, random.nextInt(3), restored);
+
+        assertClusterRecovers(cluster);
+    }
+
+    private static LogCluster startLoadedCluster(long seed) {
+        var cluster = new LogCluster(seed, 4 + (int) (seed % 3), 3, LogCluster.COMPACTING);
+        SplittableRandom random = cluster.getSimulation().getRandom();
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.waitUntil("the first owners", cluster::isSettled);
+        cluster.getNetwork().setDelayRange(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(5)));
+        cluster.startLoad(Duration.ofMillis(20L << random.nextInt(4)));
+        return cluster;
+    }
+
+    private static void assertClusterRecovers(LogCluster cluster) {
         endFaults(cluster);
         cluster.assertReplicasConverge();
         assertThat(cluster.streamShards().map(shard -> cluster.getHistory(shard).getEntryCount()))

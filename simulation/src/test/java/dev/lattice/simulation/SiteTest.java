@@ -126,8 +126,14 @@ class SiteTest {
 
     /** Every packet takes up to {@code maxDelayMillis} longer, also on the clients' links, which no gateway can report. */
     @ParameterizedTest
-    @CsvSource({"30, 0", "100, 4", "300, 18"})
+    @CsvSource({"30, 0", "100, 1", "300, 18"})
     void overloadOfAllGatewaysOpensFewConnections(int maxDelayMillis, int maxConnectionCount) {
+        // A client measures its distance as it connects, and takes a later delay for a slow gateway.
+        for (int editor = 0; editor < EDITOR_COUNT; editor++) {
+            for (int gateway = 0; gateway < 2 * SITE_COUNT; gateway++) {
+                delayBothWays("editor-" + editor, "gateway-" + gateway, 80);
+            }
+        }
         startCluster();
         int initialCount = countEditorConnections();
 
