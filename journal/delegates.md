@@ -13,6 +13,28 @@ With one of them down too, restarting another stopped all editing. The goal was 
   The 43 to 52 ms [at the peak](where-the-time-goes.md) are therefore queues and batches, on top of one round trip.
 - **A cluster of three has no third machine,** and keeps the old rule. For it, a coordinator's restart with a site down still stops editing: the restarted member [cannot show that it has lost nothing](bugs/storage-6.md).
 
+## The one new stop
+
+The goal had two demands: editing continues while a replica and all coordinators are down, and no shard stops where release 0.4.0 continued. With delegates, a shard waits if an in-sync replica and all delegates fail before the absent replica has caught up.
+**No rule meets both demands and survives one rollback.** Take any rule, with replicas A, B and C, of which C is absent, and no bound on pauses or delays.
+
+1. The first demand gives a run in which the rule commits an edit while neither C nor a coordinator receives anything. Let *t* be a time just before that edit, and W the other machines that hear of it, such as delegates and gateways.
+2. **Run 1.** B's machine is saved at *t*. The edit commits. A and W fail, B resumes from its snapshot, and C and the coordinators become reachable.
+3. **Run 2.** B is paused at *t*, and A and W fail before the edit arrives. B resumes at the same moment as in run 1, and C and the coordinators become reachable.
+4. Every running machine has the same state and receives the same messages in both runs, so the rule acts alike in both.
+5. Release 0.4.0 continues in run 2: two replicas and the coordinators are up, and B has every published commit. The second demand makes the rule continue too, so it also continues in run 1, where that loses the edit.
+
+The model's `no-delegation-read` is that rule, and Spin prints run 1 for it. `DelegationTest` shows that the return of any one of the failed machines ends the wait.
+A rule can only choose W. Neither rule's stops contain the other's, and the old one stops after three failures too: a replica and two coordinators.
+
+| Way to make the stop rarer | Why it was not built |
+|---|---|
+| More delegates | Each commit waits for the slowest of them. The two already span both remaining sites |
+| Also publish to the coordinators in the background | Run 1 is unchanged for the edits since the last such write, and a takeover cannot know that there are none |
+| Close the delegation of an idle shard | It protects only shards that nobody edits. Their first edit would need the coordinators, against the first demand |
+| The returning replica witnesses positions while it catches up | It shortens the window by the catch-up, but makes each commit wait for the busiest and coldest node |
+| Trust B if no peer has seen a gap in its heartbeats | A snapshot would have to take longer than that gap, so safety would rest on a clock |
+
 ## Candidates
 
 | Candidate | Result |
@@ -68,6 +90,7 @@ and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most c
 - Spin: one delegation by any owner, with a rollback of any replica or of the delegate, holds in 6.9 million states. So do two successive delegations with a resumed owner (3.8 million), and two takeovers after one with a resumed follower or owner (4.9 and 2.4 million). Without those restrictions, the search of two delegations had not ended after 12 minutes. Each of the nine rules has an instance that fails without it.
 - Ten mutants of the Java code each fail `DelegationTest`. Three survived its first version, one because a test never unblocked the delegates' links.
 - `RandomRollbackTest` passed 10,000 seeds. Without the takeover's read of the delegations, 15 of 1,500 lose an entry.
+- Its second schedule stalls the resumed process's disk. It passed 300 seeds, and 5 of its first 30 lose an entry without the fix [below](#a-loss-that-a-review-found).
 - The simulator ran 10,000 new seeds, of which about 40% open a delegation. Seven failed, all in the comparison of stored conflicts, which also failed before this change. In 3,000 seeds of an earlier build, one idle copy was one entry behind after 2 s; that is unexplained.
 
 ## Wrong guesses

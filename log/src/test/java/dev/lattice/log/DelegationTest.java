@@ -126,6 +126,19 @@ class DelegationTest {
         cluster.commitEntries(0, 1);
     }
 
+    /** The survivors cannot tell this from a rollback of the follower. journal/delegates.md proves that every rule waits here. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 4})
+    void shardThatLosesOwnerAndAllDelegatesContinuesOnceAnyReturns(int returningIndex) {
+        removeReplica();
+        cluster.commitEntries(0, 1);
+        owner.kill();
+        delegates.forEach(TestNode::kill);
+        absent.start();
+
+        assertShardWaitsFor(cluster.getNode(returningIndex));
+    }
+
     @Test
     void inSyncSetTakesOverWithoutDelegates() {
         removeReplica();
