@@ -20,7 +20,20 @@ Its cursor is stored every 64 MiB, so restarts do not starve the last shards. Th
 One bit was flipped in a table file of each of two sequencers. Each scrub found its two affected shards 70 to 80 s after the start, and copied them within a second.
 The purge of the replaced replicas then compacted the bad block, so **both nodes exited,** as after any compaction of one. I had expected the copy to end the repair. Their next start salvaged the stores, and `admin verify` found all 600 documents intact.
 
-Not built: purges that wait for each other after damage. It would not hold back RocksDB's own compactions; a compaction that skips a bad block under a range deletion would be the real fix.
+## Salvage without an exit
+
+After a compaction has met a bad block, RocksDB refuses every write for the life of that instance. It has no compaction that skips a block, not even under a range deletion.
+
+| Option | Result |
+|---|---|
+| Purges that wait for each other | Not built. They would not hold back RocksDB's own compactions |
+| `paranoid_checks=false`, and a copy in the background | Not built. By RocksDB's table of severities, a failed flush and a full disk would then no longer fail a write |
+| Remove or patch the one file | Not built. `deleteFilesInRanges` omits level 0, and the Java reader hides a file's tombstones, so older values would return |
+| Copy while both stores take the writes | Not built. It needs the old store to be writable, so it would be a second mechanism. It would remove the limit below |
+| **The refused write makes the copy** (chosen) | `SalvagingStore` runs the start's salvage on the apply thread, and exchanges the stores. The log sees a slow store, which it already handles |
+
+Reads continue meanwhile, and the journal keeps the entries. After 15 s the node hands over its shards, and it stays in every quorum until 256 MiB of entries are unapplied. That is about two minutes at the peak (computed), which a store of tens of gigabytes outlasts.
+The refused batch fails instead of being written, because it may extend a change index that the copy has dropped. Snapshots of the old store fail, and their readers start again. If the copy fails, as on a full disk, the node exits as before.
 
 ## Limits
 

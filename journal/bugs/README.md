@@ -104,6 +104,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
 | [copy-keeps-undone-change](copy-keeps-undone-change.md) | a copy of a clause kept a change that its author had undone, unmarked |
+| [copy-logs-digest-mismatch](copy-logs-digest-mismatch.md) | a restarted coordinator logged "First digest mismatch" |
 | [copy-repeated-after-owner-change](copy-repeated-after-owner-change.md) | A shard copy that outlasted the retention period started over if the owner had changed |
 | [corrected-key-marked](corrected-key-marked.md) | two typists at one index got a false mark if one corrected a key |
 | [crash-revives-first-key](crash-revives-first-key.md) | after two browser crashes, a corrected key was offered as unsaved |
@@ -116,6 +117,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [damaged-replica-below-level-4](damaged-replica-below-level-4.md) | a downgrade made a damaged replica look intact |
 | [damaged-shard-not-copied](damaged-shard-not-copied.md) | a lost replica was not rebuilt while one document was unreadable on the others |
 | [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
+| [damaged-source-leaves-quorum](damaged-source-leaves-quorum.md) | a shard stopped while its third replica caught up from two damaged ones |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
 | [degraded-followers-block-drain](degraded-followers-block-drain.md) | an owner's replica did not move while both followers were degraded |
 | [delayed-check-reopens-dismissal](delayed-check-reopens-dismissal.md) | a dismissed conflict opened again under another ID |

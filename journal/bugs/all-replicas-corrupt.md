@@ -34,6 +34,5 @@ On real processes, one shard had 26 documents of 200 kB, each with an edit just 
 | Also one block on all three | 2 | 11 and 13 s | 24 correct, and backed up |
 
 **Limits.** A shard with a document that no replica can read is [copied with gaps](damaged-shard-not-copied.md).
-A sequencer still exits once when a compaction meets the bad block.
 
 **Cost.** A copy into a damaged replica transfers a shard of more than one chunk twice. Each pass of a repair in place reads the local shard, at intervals that grow from 3 s to 5 minutes.

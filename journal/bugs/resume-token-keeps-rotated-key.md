@@ -13,7 +13,7 @@ and so did a client that was connected during `rotate-resume-key`. `SecretRotati
 
 **Rejected.** Moving every client would also renew the tokens of 0.3.0's clients, but is a reconnect storm. Serving a client without a valid token, with the deleted characters masked, would still reveal the authors and times of past edits.
 
-**Open.** A token whose keys have all been replaced cannot be told from a forged one, which must not read deleted text. That is the purpose of the procedure after a leak. It also happens with new credentials below level 4,
-and with a new JWT secret in a cluster without credentials, for a client that has not connected since level 3 or is of 0.3.0. The test is `OpenAndResumeTest.resumesWithTokenOfReplacedJwtSecretWithoutClusterKey`.
+**Limit.** A token whose keys have all been replaced cannot be told from a forged one, which must not read deleted text. That is the purpose of the procedure after a leak. It also happens with new credentials below level 4,
+and with a new JWT secret in a cluster without credentials, for a client that has not connected since level 3 or is of 0.3.0. The test is `OpenAndResumeTest.refusesTokenWhoseKeysHaveAllBeenReplaced`.
 
 **Cost.** Two HMACs and one message of 43 bytes per connection and key change.

@@ -72,6 +72,22 @@ class DamagedReplicasTest {
     }
 
     @Test
+    void keysThatRunningStoreLosesAreRepairedWithoutAnyRead() {
+        byte[] key = EntryApplier.createKeyPrefix(0);
+        nodes.get(1)
+                .getDisk()
+                .getStore()
+                .write(
+                        new WriteBatch()
+                                .markLost(key, LostRanges.Range.fromKey(key).endKey()),
+                        true);
+
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(nodes.get(1).getCount("copies")).isOne();
+    }
+
+    @Test
     void replicaThatCannotBeRepairedInPlaceCopiesShardFromIntactPeer() {
         TestNode node = nodes.get(1);
         restartWithBadBlock(node, false);

@@ -4,6 +4,7 @@ import dev.lattice.log.disk.FileBlobStore;
 import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.log.rocksdb.SalvagingStore;
 import dev.lattice.log.rocksdb.StoreSalvage;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.BlobStore;
@@ -14,6 +15,7 @@ import dev.lattice.store.DocumentApplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +27,14 @@ final class SequencerDisk {
     private static final String SALVAGE_DIRECTORY = "store.salvaged";
     private static final String JOURNAL_DIRECTORY = "journal";
 
-    final RocksDbStore store;
+    final SalvagingStore store;
     final Journal journal;
     final BlobStore revocationFiles;
     final CrashMarker crashMarker;
 
     private SequencerDisk(Path replicaDirectory) throws IOException {
-        store = RocksDbStore.open(replicaDirectory.resolve(STORE_DIRECTORY));
+        store = new SalvagingStore(
+                RocksDbStore.open(replicaDirectory.resolve(STORE_DIRECTORY)), new RunningSalvage(replicaDirectory));
         journal = new SegmentJournal(replicaDirectory.resolve(JOURNAL_DIRECTORY));
         revocationFiles = new FileBlobStore(replicaDirectory.resolve("revocations"));
         crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(replicaDirectory.toRealPath()));
@@ -54,17 +57,20 @@ final class SequencerDisk {
             if (!exception.isCorruption()) {
                 throw exception;
             }
-            Path damagedDirectory = dataDirectory.resolve("damaged-" + System.currentTimeMillis());
-            LOGGER.error(
-                    "Copying the readable values of the damaged store, and moving it to {}",
-                    damagedDirectory,
-                    exception);
-            salvageStore(replicaDirectory);
-            Files.createDirectory(damagedDirectory);
-            // A manual repair of the store needs the journal's entries, which the next checkpoints discard.
-            linkSegments(replicaDirectory.resolve(JOURNAL_DIRECTORY), damagedDirectory.resolve(JOURNAL_DIRECTORY));
-            Files.move(replicaDirectory.resolve(STORE_DIRECTORY), damagedDirectory.resolve(STORE_DIRECTORY));
-            installSalvagedStore(replicaDirectory);
+            LOGGER.error("Copying the readable values of the damaged store", exception);
+            try {
+                salvageStore(
+                        replicaDirectory,
+                        target -> StoreSalvage.copyReadableValues(
+                                replicaDirectory.resolve(STORE_DIRECTORY), target, new DocumentApplier()));
+            } catch (StorageException salvageFailure) {
+                if (!salvageFailure.isCorruption()) {
+                    throw salvageFailure;
+                }
+                LOGGER.error(
+                        "The store has no readable value; every replica will be copied from peers", salvageFailure);
+            }
+            replaceDamagedStore(replicaDirectory);
             return new SequencerDisk(replicaDirectory);
         }
     }
@@ -79,20 +85,27 @@ final class SequencerDisk {
         }
     }
 
-    private static void salvageStore(Path replicaDirectory) throws IOException {
+    private static void salvageStore(Path replicaDirectory, Consumer<Path> copyValues) throws IOException {
         Path salvageDirectory = replicaDirectory.resolve(SALVAGE_DIRECTORY);
         FileOperations.deleteTree(salvageDirectory);
         try {
-            StoreSalvage.copyReadableValues(
-                    replicaDirectory.resolve(STORE_DIRECTORY), salvageDirectory, new DocumentApplier());
+            copyValues.accept(salvageDirectory);
         } catch (StorageException exception) {
             FileOperations.deleteTree(salvageDirectory);
-            if (!exception.isCorruption()) {
-                throw exception;
-            }
-            LOGGER.error("The store has no readable value; every replica will be copied from peers", exception);
+            throw exception;
+        } finally {
+            FileOperations.syncPath(replicaDirectory);
         }
-        FileOperations.syncPath(replicaDirectory);
+    }
+
+    private static void replaceDamagedStore(Path replicaDirectory) throws IOException {
+        Path damagedDirectory =
+                Files.createDirectory(replicaDirectory.resolveSibling("damaged-" + System.currentTimeMillis()));
+        // A manual repair of the store needs the journal's entries, which the next checkpoints discard.
+        linkSegments(replicaDirectory.resolve(JOURNAL_DIRECTORY), damagedDirectory.resolve(JOURNAL_DIRECTORY));
+        Files.move(replicaDirectory.resolve(STORE_DIRECTORY), damagedDirectory.resolve(STORE_DIRECTORY));
+        installSalvagedStore(replicaDirectory);
+        LOGGER.warn("Moved the damaged store to directory={}", damagedDirectory);
     }
 
     /** The copy is complete once the damaged store is gone, also if the process has crashed since. */
@@ -102,6 +115,22 @@ final class SequencerDisk {
         if (Files.exists(salvageDirectory) && !Files.exists(storeDirectory)) {
             Files.move(salvageDirectory, storeDirectory);
             FileOperations.syncPath(replicaDirectory);
+        }
+    }
+
+    private record RunningSalvage(Path replicaDirectory) implements SalvagingStore.Salvage {
+        @Override
+        public void copyReadableValues(RocksDbStore damagedStore) throws IOException {
+            LOGGER.error("A compaction has met a bad block; copying the readable values of the store");
+            salvageStore(
+                    replicaDirectory,
+                    target -> StoreSalvage.copyReadableValues(damagedStore, target, new DocumentApplier()));
+        }
+
+        @Override
+        public RocksDbStore installCopy() throws IOException {
+            replaceDamagedStore(replicaDirectory);
+            return RocksDbStore.open(replicaDirectory.resolve(STORE_DIRECTORY));
         }
     }
 }

@@ -1,20 +1,27 @@
 package dev.lattice.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.runtime.disk.FileOperations;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -64,6 +71,61 @@ class SequencerDiskTest {
         closeDisk(disk);
 
         assertThat(value).containsExactly(2);
+    }
+
+    @Test
+    void salvagesRunningStoreOnceCompactionMeetsBadBlock() throws IOException {
+        byte[] damagedKey = EntryApplier.createKeyPrefix(1);
+        byte[] unsyncedKey = EntryApplier.createKeyPrefix(3);
+        byte[] endKey = EntryApplier.createKeyPrefix(4);
+        writeBadBlock(damagedKey);
+        SequencerDisk disk = SequencerDisk.open(directory);
+        KeyValueStore store = disk.store;
+        store.write(new WriteBatch().put(EntryApplier.createKeyPrefix(0), new byte[] {0}), false);
+        store.write(new WriteBatch().put(unsyncedKey, new byte[] {3}), false);
+        KeyValueStore.Snapshot snapshot = store.openSnapshot();
+        assertThatThrownBy(() -> store.compactRange(new byte[0], endKey)).isInstanceOf(StorageException.class);
+
+        WriteBatch batch = new WriteBatch().put(endKey, new byte[] {4});
+        assertFailsWithoutCorruption(() -> store.write(batch, true));
+        store.write(batch, true);
+
+        assertFailsWithoutCorruption(() -> snapshot.get(unsyncedKey));
+        snapshot.close();
+        store.compactRange(new byte[0], endKey);
+        assertThat(store.get(unsyncedKey)).containsExactly(3);
+        assertThat(store.hasLostKeys(damagedKey, unsyncedKey)).isTrue();
+        closeDisk(disk);
+        disk = SequencerDisk.open(directory);
+        assertThat(disk.store.get(endKey)).containsExactly(4);
+        closeDisk(disk);
+        try (var files = Files.newDirectoryStream(directory, "damaged-*")) {
+            assertThat(files).hasSize(1);
+        }
+    }
+
+    private void writeBadBlock(byte[] key) throws IOException {
+        var value = new byte[100_000];
+        new SplittableRandom(1).nextBytes(value);
+        SequencerDisk disk = SequencerDisk.open(directory);
+        disk.store.write(new WriteBatch().put(key, value), true);
+        closeDisk(disk);
+        try (var tables = Files.newDirectoryStream(directory.resolve("replicas/store"), "*.sst")) {
+            for (Path table : tables) {
+                if (Files.size(table) > value.length) {
+                    try (var channel = FileChannel.open(table, StandardOpenOption.WRITE)) {
+                        channel.write(ByteBuffer.allocate(16), value.length / 2);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void assertFailsWithoutCorruption(ThrowingCallable operation) {
+        assertThatThrownBy(operation)
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isFalse());
     }
 
     @ParameterizedTest

@@ -197,6 +197,10 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                         .setBlockCache(new LRUCache(BLOCK_CACHE_BYTES)));
     }
 
+    Path getDirectory() {
+        return directory;
+    }
+
     @Override
     public Snapshot openSnapshot() {
         // The ranges grow before a write and shrink after it, so a snapshot needs those from before and after its
@@ -283,7 +287,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     }
 
     /**
-     * Returns the exception that halts the node. Once a compaction has met a damaged file, RocksDB refuses every write,
+     * Returns the exception that starts a salvage. Once a compaction has met a damaged file, RocksDB refuses every write,
      * including those that would repair a shard, and would meet the same file again after a restart.
      */
     private RuntimeException markDamaged(StorageException cause) {

@@ -47,6 +47,14 @@ public final class StoreSalvage {
         }
     }
 
+    /** Copies a store that is open and takes no writes, with the values that are only in its memtables. */
+    public static void copyReadableValues(RocksDbStore source, Path targetDirectory, EntryApplier applier) {
+        try (var target = RocksDbStore.openCompact(targetDirectory)) {
+            new StoreSalvage(source, target, applier)
+                    .copyStore(new TombstoneFinder(source.getDirectory(), source, applier));
+        }
+    }
+
     private void copyStore(TombstoneFinder tombstoneFinder) {
         // In key order, the table files do not overlap, so no compaction needs space to rewrite them.
         Map<Integer, List<byte[]>> pointKeysByTag =

@@ -85,7 +85,7 @@ public final class ShardHost {
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
                 listener);
         commitLatency = new CommitLatency(context.getLoop(), storage.getGroupCommit(), network);
-        transferServer = new TransferServer(context, storage, hello, this::reportCorruption);
+        transferServer = new TransferServer(context, storage, hello);
         scrubber = new StoreScrubber(context, storage, this::reportCorruption);
         repairs = new ReplicaRepairs(
                 context,
@@ -108,11 +108,7 @@ public final class ShardHost {
         services.network().start(storage.getGroupCommit(), node);
         services.directory().start(events);
         transferServer.start();
-        IntStream.range(0, shards.size())
-                .filter(shard -> context.environment()
-                        .store()
-                        .hasLostKeys(EntryApplier.createKeyPrefix(shard), StoreFormat.createStateEndKey(shard)))
-                .forEach(this::reportCorruption);
+        reportLostKeys();
         services.scheduler().activateAllShards();
         registerGauge(
                 "shards.serving",
@@ -153,6 +149,7 @@ public final class ShardHost {
         services.scheduler().handleTick();
         services.transfers().handleTick();
         transferServer.handleTick();
+        reportLostKeys();
         repairs.handleTick();
         scrubber.handleTick();
         storage.handleTick(transferServer::isBeingCopied);
@@ -313,6 +310,23 @@ public final class ShardHost {
             shards.get(shard).resignRole();
             services.transfers().cancelTransfer(shard);
         }
+    }
+
+    /** A salvage, before the start or since, loses keys that no reader has met. */
+    private void reportLostKeys() {
+        if (hasLostKeys(0, shards.size() - 1)) {
+            storage.getReplicas().stream()
+                    .filter(replica -> !replica.getState().needsCopy() && !replica.isDamageTolerated())
+                    .map(Replica::getShard)
+                    .filter(shard -> hasLostKeys(shard, shard))
+                    .forEach(this::reportCorruption);
+        }
+    }
+
+    private boolean hasLostKeys(int firstShard, int lastShard) {
+        return context.environment()
+                .store()
+                .hasLostKeys(EntryApplier.createKeyPrefix(firstShard), StoreFormat.createStateEndKey(lastShard));
     }
 
     private Map<String, List<Integer>> listLaggingShardsByFollower() {

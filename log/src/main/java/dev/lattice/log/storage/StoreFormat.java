@@ -76,8 +76,20 @@ public final class StoreFormat {
         batch.put(createKey(POSITION_TAG, shard), encodeValue(prefix));
     }
 
-    /** Returns applied entries that directly follow {@code afterIndex}, or null if they are no longer retained. */
+    /** Returns applied entries that directly follow {@code afterIndex}, or null if they have expired or are unreadable. Their loss damages no replica. */
     public static @Nullable EntryBatch readRetainedEntries(
+            KeyValueReader store, int shard, long afterIndex, int maxBytes) {
+        try {
+            return scanRetainedEntries(store, shard, afterIndex, maxBytes);
+        } catch (StorageException exception) {
+            if (!exception.isCorruption()) {
+                throw exception;
+            }
+            return null;
+        }
+    }
+
+    private static @Nullable EntryBatch scanRetainedEntries(
             KeyValueReader store, int shard, long afterIndex, int maxBytes) {
         var values = new ArrayList<byte[]>();
         var remainingBytes = new long[] {maxBytes};

@@ -15,7 +15,6 @@ import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
-import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -236,7 +235,8 @@ final class RangeRepair {
         int shard = replica.getShard();
         LogPosition appliedPosition = StoreFormat.readAppliedPosition(store, shard);
         while (checkedPosition.index() < appliedPosition.index()) {
-            EntryBatch entries = readNextEntries(store);
+            EntryBatch entries = StoreFormat.readRetainedEntries(
+                    store, shard, checkedPosition.index(), context.settings().batchBytes());
             if (entries == null || !entries.previous().equals(checkedPosition)) {
                 return false;
             }
@@ -253,22 +253,6 @@ final class RangeRepair {
             checkedPosition = entries.getLastPosition();
         }
         return checkedPosition.equals(appliedPosition);
-    }
-
-    /** Returns the entries after {@link #checkedPosition}, or null if they have expired or are unreadable. */
-    private @Nullable EntryBatch readNextEntries(KeyValueStore store) {
-        try {
-            return StoreFormat.readRetainedEntries(
-                    store,
-                    replica.getShard(),
-                    checkedPosition.index(),
-                    context.settings().batchBytes());
-        } catch (StorageException exception) {
-            if (!exception.isCorruption()) {
-                throw exception;
-            }
-            return null;
-        }
     }
 
     private record MapReader(NavigableMap<byte[], byte[]> values) implements KeyValueReader {

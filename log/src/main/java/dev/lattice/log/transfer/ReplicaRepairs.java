@@ -9,6 +9,7 @@ import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -164,10 +165,11 @@ public final class ReplicaRepairs {
                             }
                         },
                         failure -> {
-                            LOGGER.error(
-                                    "Cannot locate the damage of shard={}",
-                                    shard,
-                                    StorageFailures.requireStorageFailure(failure));
+                            StorageException cause = StorageFailures.requireStorageFailure(failure);
+                            LOGGER.error("Cannot locate the damage of shard={}", shard, cause);
+                            if (cause.isCorruption() && isActive.getAsBoolean()) {
+                                replica.requireCopy();
+                            }
                             finishPass(shard);
                         });
     }

@@ -20,7 +20,6 @@ import dev.lattice.runtime.storage.StorageException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +38,12 @@ public final class TransferServer {
     private final NodeContext context;
     private final NodeStorage storage;
     private final Hello localHello;
-    private final IntConsumer reportCorruption;
     private final Map<SnapshotKey, CopySnapshot> snapshots = new LinkedHashMap<>();
     private final Map<String, Link> linksByNode = new LinkedHashMap<>();
     private final int[] snapshotCounts;
     private boolean closed;
 
-    public TransferServer(NodeContext context, NodeStorage storage, Hello localHello, IntConsumer reportCorruption) {
-        this.reportCorruption = reportCorruption;
+    public TransferServer(NodeContext context, NodeStorage storage, Hello localHello) {
         this.context = context;
         this.storage = storage;
         this.localHello = localHello;
@@ -218,7 +215,8 @@ public final class TransferServer {
             StorageException cause = StorageFailures.requireStorageFailure(failure);
             LOGGER.error("Cannot read shard={} for a peer", replica.getShard(), cause);
             if (cause.isCorruption() && !closed && replica.getResetCount() == resetCount) {
-                reportCorruption.accept(replica.getShard());
+                // The peer is behind, so the shard may have no quorum without this replica. It is repaired in place.
+                replica.setDamageTolerated(true);
             }
             respond.accept(new TransferResponse.Unavailable());
         });
