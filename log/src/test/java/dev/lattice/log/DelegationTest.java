@@ -135,8 +135,12 @@ class DelegationTest {
         owner.kill();
         delegates.forEach(TestNode::kill);
         absent.start();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.isServed(0)).isFalse();
 
-        assertShardWaitsFor(cluster.getNode(returningIndex));
+        cluster.getNode(returningIndex).start();
+
+        cluster.commitEntries(0, 1);
     }
 
     @Test
