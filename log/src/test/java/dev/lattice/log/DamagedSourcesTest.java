@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ class DamagedSourcesTest {
         cluster.getNode(2).kill();
         cluster.startLoad(Duration.ofMillis(20));
         cluster.runFor(Duration.ofSeconds(10));
-        for (char tag : damagedTags.toCharArray()) {
+        for (byte tag : damagedTags.getBytes(StandardCharsets.US_ASCII)) {
             corruptValue(cluster.getNode(0), tag, 1);
             corruptValue(cluster.getNode(1), tag, 2);
         }
@@ -42,11 +43,11 @@ class DamagedSourcesTest {
     }
 
     /** Damages the key of {@code tag} that follows {@code thirdCount} thirds of them. */
-    private static void corruptValue(TestNode node, char tag, int thirdCount) {
+    private static void corruptValue(TestNode node, byte tag, int thirdCount) {
         List<byte[]> keys = new ArrayList<>();
         node.getDisk()
                 .getStore()
-                .scanRange(new byte[] {(byte) tag}, new byte[] {(byte) (tag + 1)}, value -> keys.add(value.key()));
+                .scanRange(new byte[] {tag}, new byte[] {(byte) (tag + 1)}, value -> keys.add(value.key()));
         node.getDisk().corruptValue(keys.get(keys.size() * thirdCount / 3));
     }
 }
