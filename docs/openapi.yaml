@@ -299,6 +299,116 @@ paths:
       responses:
         "200": { description: "The conflict is resolved. The body is `{id}`." }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/comments:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    get:
+      operationId: listComments
+      summary: Lists the shared threads and those of the token's side.
+      x-required-role: viewer
+      responses:
+        "200":
+          description: The threads in document order, with their ranges in version `seq`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq, comments]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+                  comments: { type: array, items: { $ref: "#/components/schemas/Thread" } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: addThread
+      summary: Starts a thread on the range from start to end of version seq.
+      x-required-role: commenter
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seq, start, end, text]
+              additionalProperties: false
+              properties:
+                seq: { $ref: "#/components/schemas/Seq" }
+                start: { type: integer, minimum: 0 }
+                end: { type: integer, minimum: 1 }
+                text: { type: string, maxLength: 32000 }
+                private: { type: boolean, default: false, description: Needs the claim side. }
+      responses:
+        "201": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/comments/{commentId}:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+      - $ref: "#/components/parameters/CommentId"
+    delete:
+      operationId: deleteComment
+      summary: Deletes the caller's reply, or the thread of the caller's first comment. An admin may delete any.
+      x-required-role: commenter
+      responses:
+        "200": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/comments/{commentId}/replies:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+      - $ref: "#/components/parameters/CommentId"
+    post:
+      operationId: addReply
+      summary: Adds a reply, and reopens the thread.
+      x-required-role: commenter
+      requestBody: { $ref: "#/components/requestBodies/CommentText" }
+      responses:
+        "201": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/comments/{commentId}/text:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+      - $ref: "#/components/parameters/CommentId"
+    put:
+      operationId: setCommentText
+      summary: Replaces the text of the caller's comment.
+      x-required-role: commenter
+      requestBody: { $ref: "#/components/requestBodies/CommentText" }
+      responses:
+        "200": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/comments/{commentId}/resolution:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+      - $ref: "#/components/parameters/CommentId"
+    put:
+      operationId: resolveThread
+      summary: Resolves the thread.
+      x-required-role: commenter
+      responses:
+        "200": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: reopenThread
+      summary: Reopens the thread.
+      x-required-role: commenter
+      responses:
+        "200": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/comments/{commentId}/share:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+      - $ref: "#/components/parameters/CommentId"
+    post:
+      operationId: shareThread
+      summary: Replaces the caller's private thread by a shared one with a new ID.
+      x-required-role: commenter
+      responses:
+        "200": { $ref: "#/components/responses/Thread" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/authors:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
@@ -607,8 +717,9 @@ components:
       in: query
       description: >-
         Fails the request with generation_mismatch unless the document still has this Lattice-Generation. After a restore from
-        backup or a forced recovery, an edit, restore, freeze or version name without it gets generation_required, also on newer documents.
+        backup or a forced recovery, an edit, restore, freeze, version name or new thread without it gets generation_required, also on newer documents.
       schema: { type: integer, format: int64, minimum: 1 }
+    CommentId: { name: commentId, in: path, required: true, schema: { type: string, pattern: "^[1-9][0-9]{0,17}$" } }
     VersionSeq:
       name: seq
       in: query
@@ -619,7 +730,23 @@ components:
       in: query
       description: Instead of seq, the version at this time, in Unix milliseconds or RFC 3339. Needs the history permission.
       schema: { type: string }
+  requestBodies:
+    CommentText:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [text]
+            additionalProperties: false
+            properties:
+              text: { type: string, maxLength: 32000 }
   responses:
+    Thread:
+      description: The change is durable. The body is the thread and the `seq` of its range, or `{seq, id, revision, deleted}`.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Thread" }
     Freeze:
       description: The document is frozen.
       content:
@@ -638,6 +765,28 @@ components:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
   schemas:
+    Comment:
+      type: object
+      required: [id]
+      properties:
+        id: { type: string }
+        user: { type: string }
+        name: { type: string }
+        time: { type: integer, format: int64, description: Unix milliseconds. }
+        text: { type: string }
+        edited: { type: boolean }
+    Thread:
+      allOf:
+        - $ref: "#/components/schemas/Comment"
+        - type: object
+          required: [revision]
+          properties:
+            start: { type: integer }
+            end: { type: integer, description: Equals start while the text is deleted. }
+            private: { type: boolean }
+            resolved: { type: boolean }
+            replies: { type: array, items: { $ref: "#/components/schemas/Comment" } }
+            revision: { type: integer, description: Rises with each change other than that of the range. }
     Wordings:
       type: array
       description: Empty if the conflict has none, or the caller may not read them.

@@ -20,6 +20,7 @@ export interface ClusterNode {
 }
 
 export interface TokenOptions {
+  side?: string;
   role?: "viewer" | "commenter" | "suggester" | "editor" | "admin";
   history?: boolean;
   name?: string;
@@ -59,10 +60,11 @@ export class LocalCluster {
   /** Returns a token for every document. */
   createToken(
     user: string,
-    { role = "editor", history = false, name, document = "*" }: TokenOptions = {},
+    { role = "editor", history = false, name, document = "*", side }: TokenOptions = {},
   ): Promise<string> {
     const flags = ["--user", user, "--document", document, "--role", role, ...(history ? ["--history"] : [])];
     if (name !== undefined) flags.push("--name", name);
+    if (side !== undefined) flags.push("--side", side);
     return runLattice("token", "--data-dir", this.dataDirectory, ...flags);
   }
 

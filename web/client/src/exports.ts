@@ -1,4 +1,5 @@
 // What both entry points, browser.ts and node.ts, export.
+export type * from "./comments/types.js";
 export { Delta, type Attributes, type DeltaLike, type Op } from "./delta/delta.js";
 export { repairLineFormats } from "./delta/line-format-repair.js";
 export {

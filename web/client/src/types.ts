@@ -1,3 +1,4 @@
+import type { DocumentComments } from "./comments/types.js";
 import type { Delta, DeltaLike } from "./delta/delta.js";
 import type { DocxConversion, DocxFile, DocxImport } from "./docx.js";
 import type { LatticeError } from "./errors.js";
@@ -142,6 +143,8 @@ export interface DocumentEvents {
   overlap: Overlap;
   /** A conflict may have appeared, changed its wordings or been resolved. Call `getConflicts`. */
   conflicts: undefined;
+  /** A thread has changed other than by following an edit. Call `comments.getThreads`. */
+  comments: undefined;
   change: Change;
   status: DocumentStatus;
   /** Pending edits were refused. If they were in this copy, a "revert" change has already removed them. */
@@ -183,6 +186,7 @@ export interface LatticeDocument {
   readonly role: Role;
   /** The version at which the document is frozen for signing, or null if no freeze has been announced. */
   readonly frozenSeq: number | null;
+  readonly comments: DocumentComments;
   /** Changes after a rejection. */
   readonly clientId: string;
 

@@ -1,3 +1,4 @@
+import { CommentList } from "../comments/comment-list.js";
 import { ConflictList } from "../conflicts/conflict-list.js";
 import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
@@ -9,6 +10,7 @@ import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import type { ServerMessage } from "../protocol/server-messages.js";
+import { readTokenClaims } from "../protocol/token.js";
 import { requireArgument, type Settings } from "../settings.js";
 import type { StoredMark } from "../storage/edit-store.js";
 import { RecordWriter } from "../storage/record-writer.js";
@@ -32,6 +34,7 @@ import { isReadOnlyRole } from "../roles.js";
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
   readonly id: string;
+  readonly comments: CommentList;
   role: Api.Role = "viewer";
   frozenSeq: number | null = null;
   error: LatticeError | null = null;
@@ -79,6 +82,13 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     });
     this.#editor = new LocalEditor(this.#state, this.#copy, this.#conflicts, options, this);
     this.id = id;
+    this.comments = new CommentList(client, this.#state, {
+      id,
+      getLength: () => this.getLength(),
+      waitUntilSaved: () => this.waitUntilSaved(),
+      isConnected: () => this.#session.stream.isConnected,
+      handleCommentsChange: () => this.emit("comments", undefined),
+    });
     this.#platform = platform;
     this.#settings = settings;
     this.#onClose = onClose;
@@ -246,6 +256,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   disconnect(): void {
     this.#reconnectsAfterRecovery = false;
     this.#session.disconnect();
+    this.comments.handleConnectionLoss();
     this.#recovery?.disconnect();
     this.#reportStatus();
   }
@@ -275,6 +286,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleLocalEdit(edit: Edit): void {
     this.#selection.transformSelection(edit, true);
+    this.comments.transformDrafts(edit);
     this.#session.sender.sendEdits();
     void this.#recordWriter?.requestWrite();
     this.#reportStatus();
@@ -290,6 +302,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#state.recentEntries.reset(this.seq);
     this.#editor.handleSnapshot();
     this.#conflicts.handleSnapshot();
+    this.comments.handleSnapshot();
     this.#reportChange("snapshot", { edit: change, deletedAddresses: [] }, this.#state);
     this.#recordWriter?.prepareRecord();
     this.#startRecovery();
@@ -352,11 +365,17 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       this.#conflicts.handleConflictsChanged(message);
     } else if (message.type === "marks") {
       this.#conflicts.handleMarks(message);
+    } else if (message.type === "comments") {
+      this.comments.handleChanges(message);
+    } else if (message.type === "commentsChanged") {
+      this.comments.requestList();
     } else if (message.type === "frozen" && this.frozenSeq === null) {
       this.frozenSeq = message.seq;
       this.emit("frozen", message.seq);
     }
     if ("expiresInMillis" in message) this.tokenExpiresAtMillis = Date.now() + message.expiresInMillis;
+    if ("role" in message)
+      this.comments.setSide(readTokenClaims(this.#session.stream.connection?.token ?? "").side ?? null);
     if ("role" in message && message.role !== this.role) {
       this.role = message.role;
       this.emit("role", message.role);
@@ -365,6 +384,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleBatchEnd(): void {
     this.#conflicts.applyQueuedChanges();
+    this.comments.applyQueuedReports();
     if (!this.#reportsDisplays) this.#editor.recordDisplay(this.seq);
     this.#participants?.reportChanges();
     this.#reportStatus();
@@ -376,6 +396,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleConnectionLoss(error: LatticeError): void {
     if (!this.#session.stream.isConnected) this.connectionError = error;
+    this.comments.handleConnectionLoss();
     if (this.#loading !== null && this.seq === 0) {
       this.#loading.lastError = error;
       if (error.code === "token_unavailable") this.#stop(error);
@@ -445,6 +466,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#recovery?.close();
     this.#selection.stop();
     this.#conflicts.exchange.close();
+    this.comments.close();
     this.#participants?.stop();
     this.#loading?.fail(error);
     this.#reportStatus();
@@ -456,6 +478,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     { user, clientId }: Pick<Author, "user" | "clientId">,
   ): void {
     this.#selection.transformSelection(change.edit, false);
+    this.comments.transformDrafts(change.edit);
     this.emit("change", new LazyChange(source, change, this.#state.seq, user, clientId));
   }
 

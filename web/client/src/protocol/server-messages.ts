@@ -103,6 +103,8 @@ const DECODERS = {
     marks: readList(reader, () => readMark(new ByteReader(reader.readBytes()))),
     removedIds: readStrings(reader),
   }),
+  42: (reader: ByteReader) => ({ type: "comments" as const, ...readThreadChanges(new ByteReader(reader.readBytes())) }),
+  43: () => ({ type: "commentsChanged" as const }),
 };
 
 export type ServerMessage = ReturnType<(typeof DECODERS)[keyof typeof DECODERS]>;
@@ -135,6 +137,36 @@ function readMark(reader: ByteReader) {
     end: reader.readVarint(),
     users: readStrings(reader),
     hasWordings: reader.readBoolean(),
+  };
+}
+
+function readThreadChanges(reader: ByteReader) {
+  return { seq: reader.readVarint(), threads: readList(reader, () => readThread(new ByteReader(reader.readBytes()))) };
+}
+
+function readThread(reader: ByteReader) {
+  const fields = {
+    id: reader.readString(),
+    private: reader.readString() !== "",
+    revision: reader.readVarint(),
+    start: reader.readVarint(),
+    end: reader.readVarint(),
+    resolved: reader.readBoolean(),
+  };
+  const [first, ...replies] = readList(reader, () => readComment(new ByteReader(reader.readBytes())));
+  return first
+    ? { ...first, ...fields, replies }
+    : { id: fields.id, revision: fields.revision, deleted: true as const };
+}
+
+function readComment(reader: ByteReader) {
+  return {
+    id: reader.readString(),
+    user: reader.readString(),
+    name: reader.readString(),
+    time: reader.readVarint(),
+    text: reader.readString(),
+    edited: reader.readBoolean(),
   };
 }
 

@@ -2,7 +2,7 @@ import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
 import { encodeOpen, encodeRefreshToken, type EncodedMessage, type OpenRequest } from "../protocol/client-messages.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
-import { readTokenUser } from "../protocol/token.js";
+import { readTokenClaims } from "../protocol/token.js";
 import type { Settings } from "../settings.js";
 import { getBackoffMillis } from "../util/random.js";
 import { Timer } from "../util/timer.js";
@@ -275,7 +275,8 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   #handleError(connection: Connection, message: MessageOf<"error">): void {
     const error = new LatticeError(message.code, message.message);
     // The gateway has verified the token before these refusals, but does not know the user of the earlier ones.
-    if (["forbidden", "history_forbidden"].includes(error.code)) this.#requireSameUser(readTokenUser(connection.token));
+    if (["forbidden", "history_forbidden"].includes(error.code))
+      this.#requireSameUser(readTokenClaims(connection.token).sub);
     if (this.#isRetryable(connection, message)) this.handleLoss(connection, error, false, message.retryAfterMillis);
     else this.#listener.handleFailure(error);
   }

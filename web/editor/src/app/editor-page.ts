@@ -2,6 +2,8 @@ import { isReadOnlyRole, type Client, type LatticeDocument } from "@lattice-docs
 import { Download } from "lucide";
 import { EditorBinding } from "../binding/editor-binding.js";
 import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
+import { CommentPanel } from "../comments/comment-panel.js";
+import { createCommentPlugin } from "../comments/comment-plugin.js";
 import { createConflictPanel } from "../conflicts/conflict-panel.js";
 import { createConflictPlugin } from "../conflicts/conflict-plugin.js";
 import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
@@ -40,21 +42,24 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
       createLinkClickPlugin(),
       createRemoteCursorPlugin(liveDocument),
       createConflictPlugin(liveDocument),
+      createCommentPlugin(liveDocument),
     ],
     onRefusedEdit: (error) => reportRefusedEdit(notices, error),
   });
   const context: EditorContext = { client, liveDocument, binding, notices };
   const historyPanel = new HistoryPanel(context);
+  const commentPanel = new CommentPanel(context);
   const workspace = createElement(
     "div",
     { className: "workspace" },
     createElement("main", { className: "page-scroller" }, page),
+    commentPanel.element,
     createConflictPanel(context),
     createOutline(context),
     historyPanel.preview.element,
     historyPanel.element,
   );
-  const header = createHeader(context, historyPanel.toggleButton);
+  const header = createHeader(context, [commentPanel.toggleButton, historyPanel.toggleButton]);
   const searchPanel = new SearchPanel(binding, () => historyPanel.preview.element.hidden === true);
   const toolbar = createToolbar(context, () => searchPanel.open());
   document.body.replaceChildren(header, toolbar, searchPanel.element, notices.element, workspace);
@@ -66,8 +71,13 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
   return context;
 }
 
-function createHeader(context: EditorContext, historyButton: HTMLElement): HTMLElement {
-  const actions = createElement("div", { className: "header-actions" }, createParticipantList(context), historyButton);
+function createHeader(context: EditorContext, panelButtons: readonly HTMLElement[]): HTMLElement {
+  const actions = createElement(
+    "div",
+    { className: "header-actions" },
+    createParticipantList(context),
+    ...panelButtons,
+  );
   const { client, liveDocument, notices, binding } = context;
   actions.append(createButton("Download", () => void downloadExport(context, "docx", null), Download));
   if (!isReadOnlyRole(liveDocument.role))

@@ -7,6 +7,7 @@ export const FIND_SHORTCUT = "Mod-f";
 export const REPLACE_SHORTCUT = "Mod-h";
 export const REFERENCE_SHORTCUT = "Mod-Alt-r";
 export const FOOTNOTE_SHORTCUT = "Mod-Alt-f";
+export const COMMENT_SHORTCUT = "Mod-Alt-m";
 export const TOOLBAR_SHORTCUT = "Alt-F10";
 export const HELP_SHORTCUT = "Mod-/";
 
@@ -18,6 +19,7 @@ const SHORTCUTS = [
   { label: "Replace", shortcut: REPLACE_SHORTCUT },
   { label: "Cross-reference", shortcut: REFERENCE_SHORTCUT },
   { label: "Footnote", shortcut: FOOTNOTE_SHORTCUT },
+  { label: "Comment", shortcut: COMMENT_SHORTCUT },
   ...listShortcuts(),
   { label: "Next cell or clause level", shortcut: "Tab" },
   { label: "Previous cell or clause level", shortcut: "Shift-Tab" },

@@ -1,5 +1,5 @@
 import { type EditorState, Plugin, PluginKey } from "prosemirror-state";
-import { convertIndexToPosition } from "./conversion.js";
+import { convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import type { RenderBuffer } from "./render-buffer.js";
 
 const renderBufferKey = new PluginKey<RenderBuffer>("renderBuffer");
@@ -12,6 +12,12 @@ export function createRenderBufferPlugin(buffer: RenderBuffer): Plugin {
 /** Converts an index in the SDK's copy, which may have edits that `state` lacks, to an index in `state.doc`. */
 export function findScreenIndex(state: EditorState, copyIndex: number): number {
   return renderBufferKey.getState(state)?.findScreenIndex(copyIndex) ?? copyIndex;
+}
+
+/** Converts a position in `state.doc` to an index in the SDK's copy. */
+export function findCopyIndex(state: EditorState, position: number): number {
+  const index = convertPositionToIndex(state.doc, position);
+  return renderBufferKey.getState(state)?.transformIndex(index) ?? index;
 }
 
 export function findScreenPosition(state: EditorState, copyIndex: number): number {

@@ -170,7 +170,7 @@ function convertRange(doc: Node, start: number, end: number): [from: number, to:
 }
 
 /** The browser moves the caret to the end of any element, where an edit would then split a character. */
-function expandToGraphemes(doc: Node, from: number, to: number): [from: number, to: number] {
+export function expandToGraphemes(doc: Node, from: number, to: number): [from: number, to: number] {
   const findBoundaries = (position: number): [before: number, after: number] => {
     const { textOffset } = doc.resolve(position);
     if (textOffset === 0) return [position, position];

@@ -19,6 +19,7 @@ import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +31,7 @@ public final class GatewayCore {
     private final ShardRouter router;
     private final RequestClient requests;
     private final ClusterClock clock;
+    private final ClusterLevel clusterLevel;
     private final Authenticator authenticator;
     private final UserQuotas quotas;
     private final RevocationList revocations = new RevocationList();
@@ -42,6 +44,7 @@ public final class GatewayCore {
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
         loop = environment.loop();
+        clusterLevel = environment.network().getClusterLevel();
         wheel = new TimerWheel(loop);
         GatewayIdentity identity = settings.identity();
         router = new ShardRouter(loop, environment.network(), identity, settings.sequencerAddresses());
@@ -64,7 +67,7 @@ public final class GatewayCore {
                 quotas,
                 resumeTokens,
                 environment.metrics(),
-                environment.network().getClusterLevel(),
+                clusterLevel,
                 new ClientRoutes(router, health, identity, loop::getRandom),
                 health.getBatchDelay(),
                 environment.budget(),
@@ -133,6 +136,10 @@ public final class GatewayCore {
 
     public RequestClient getRequests() {
         return requests;
+    }
+
+    public ClusterLevel getClusterLevel() {
+        return clusterLevel;
     }
 
     public ResumeTokens getResumeTokens() {

@@ -22,6 +22,9 @@ public enum Feature {
     DELEGATED_WITNESSES(5),
     /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */
     DECLARATIONS(5),
+    /** The requests and the log records of comments. */
+    COMMENTS(5),
+
     /** The attributes of schema version 2: list definitions, cross-references, tables, notes, images and Word styles. */
     SCHEMA_2(5);
 

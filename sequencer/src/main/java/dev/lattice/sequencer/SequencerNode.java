@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.Network;
 import dev.lattice.runtime.storage.BlobStore;
 import dev.lattice.sequencer.admin.AdminSession;
+import dev.lattice.sequencer.comment.CommentWorkers;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.link.GatewayRoster;
@@ -106,6 +107,7 @@ public final class SequencerNode {
                     activeDocuments,
                     new ConflictWorkers(
                             environment.loop(), environment.getClusterLevel(), settings, activeDocuments, metrics),
+                    new CommentWorkers(environment.loop(), environment.getClusterLevel()),
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata(), revocationStore),
                     new KeyedRequests(shards),

@@ -301,6 +301,18 @@ public final class DocumentApplier implements EntryApplier {
                 batch.put(
                         keys.createDisputesKey(),
                         StoredFormat.encodeValue(writer -> writer.writeBytes(checkpoint.bytes())));
+            } else if (record instanceof LogRecord.CommentThreads changed) {
+                head = head.applyRecord(record);
+                for (StoredThread stored : changed.threads()) {
+                    batch.put(
+                            keys.createThreadKey(
+                                    stored.thread().side(), stored.thread().id()),
+                            StoredFormat.encodeValue(stored));
+                }
+            } else if (record instanceof LogRecord.CommentAnchors anchors) {
+                batch.put(
+                        keys.createAnchorsKey(anchors.side()),
+                        StoredFormat.encodeValue(writer -> writer.writeBytes(anchors.bytes())));
             } else if (record instanceof LogRecord.ReadAccess access) {
                 batch.put(
                         keys.createAccessKey(access.user(), access.firstReadableSeq(), access.seq()),

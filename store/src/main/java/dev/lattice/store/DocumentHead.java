@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param deleted whether this head is a tombstone, which is kept forever so that the ID cannot be created again
  * @param schemaVersion the highest that any entry has needed
  * @param stopped whether this replica cannot interpret the next record. Only this differs between releases
+ * @param hasComments whether any side has ever had a thread. No client may learn this
  */
 public record DocumentHead(
         long nonce,
@@ -22,11 +23,12 @@ public record DocumentHead(
         boolean deleted,
         ConflictState conflicts,
         int schemaVersion,
-        boolean stopped)
+        boolean stopped,
+        boolean hasComments)
         implements Encodable {
     /** The head of a document that was never created. */
     public static final DocumentHead ABSENT =
-            new DocumentHead(0, 0, null, false, ConflictState.INITIAL, Schema.INITIAL_VERSION, false);
+            new DocumentHead(0, 0, null, false, ConflictState.INITIAL, Schema.INITIAL_VERSION, false, false);
 
     /** The nonce of a head that this replica has rebuilt; see {@link LostMetadata}. Other replicas may have the original. */
     static final long LOST_NONCE = 0;
@@ -40,6 +42,7 @@ public record DocumentHead(
     private static final int SCHEMA_VERSION_FLAG = 4;
     private static final int STOPPED_FLAG = 8;
     private static final int CHECKS_FLAG = 16;
+    private static final int COMMENTS_FLAG = 64;
 
     static DocumentHead readFrom(ByteReader reader) {
         long nonce = reader.readInt64();
@@ -57,7 +60,8 @@ public record DocumentHead(
                         hasChecks ? reader.readVarint() : 0,
                         hasChecks ? reader.readVarint() : 0),
                 (flags & SCHEMA_VERSION_FLAG) != 0 ? reader.readVarint32() : Schema.INITIAL_VERSION,
-                (flags & STOPPED_FLAG) != 0);
+                (flags & STOPPED_FLAG) != 0,
+                (flags & COMMENTS_FLAG) != 0);
     }
 
     public boolean exists() {
@@ -77,7 +81,7 @@ public record DocumentHead(
     /** Returns the part of this head that is the same after a rebuild. */
     DocumentHead keepRebuiltFields() {
         return new DocumentHead(
-                RESET_NONCE, deleted ? 1 : seq, freeze, deleted, ConflictState.INITIAL, schemaVersion, stopped);
+                RESET_NONCE, deleted ? 1 : seq, freeze, deleted, ConflictState.INITIAL, schemaVersion, stopped, false);
     }
 
     /** Returns a number from 1 to 2^53 - 1 that changes when the document is re-created, restored into a new cluster, or continued by a forced recovery of its shard. */
@@ -89,19 +93,25 @@ public record DocumentHead(
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
     public DocumentHead applyRecord(LogRecord record) {
         if (record instanceof LogRecord.Deletion) {
-            return new DocumentHead(nonce, seq, null, true, ConflictState.INITIAL, Schema.INITIAL_VERSION, false);
+            return new DocumentHead(
+                    nonce, seq, null, true, ConflictState.INITIAL, Schema.INITIAL_VERSION, false, false);
         }
         if (stopped || record instanceof LogRecord.Uninterpretable) {
             return withStopped(!deleted);
         }
         if (record instanceof LogRecord.NonceReset) {
-            return new DocumentHead(RESET_NONCE, seq, freeze, deleted, conflicts, schemaVersion, false);
+            return new DocumentHead(RESET_NONCE, seq, freeze, deleted, conflicts, schemaVersion, false, hasComments);
         }
         if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
-            return new DocumentHead(nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false);
+            return new DocumentHead(
+                    nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false, hasComments);
         }
         if ((ConflictState.storesConflicts(record) || record instanceof LogRecord.CheckCompletion) && !deleted) {
-            return new DocumentHead(nonce, seq, freeze, false, conflicts.applyRecord(record), schemaVersion, false);
+            return new DocumentHead(
+                    nonce, seq, freeze, false, conflicts.applyRecord(record), schemaVersion, false, hasComments);
+        }
+        if (record instanceof LogRecord.CommentThreads && !deleted) {
+            return new DocumentHead(nonce, seq, freeze, false, conflicts, schemaVersion, false, true);
         }
         if (!(record instanceof LogRecord.Numbered numbered) || numbered.seq() <= seq) {
             return this;
@@ -117,11 +127,12 @@ public record DocumentHead(
                 deleted,
                 conflicts.applyRecord(record),
                 Math.max(schemaVersion, numbered.schemaVersion()),
-                false);
+                false,
+                hasComments);
     }
 
     DocumentHead withStopped(boolean isStopped) {
-        return new DocumentHead(nonce, seq, freeze, deleted, conflicts, schemaVersion, isStopped);
+        return new DocumentHead(nonce, seq, freeze, deleted, conflicts, schemaVersion, isStopped, hasComments);
     }
 
     @Override
@@ -135,7 +146,8 @@ public record DocumentHead(
                 | (conflicts.hasHadConflicts() ? CONFLICTS_FLAG : 0)
                 | (conflicts.reportedSeq() > 0 ? CHECKS_FLAG : 0)
                 | (hasSchemaVersion ? SCHEMA_VERSION_FLAG : 0)
-                | (stopped ? STOPPED_FLAG : 0));
+                | (stopped ? STOPPED_FLAG : 0)
+                | (hasComments ? COMMENTS_FLAG : 0));
         if (conflicts.reportedSeq() > 0) {
             writer.writeVarint(conflicts.reportedSeq()).writeVarint(conflicts.checkedSeq());
         }

@@ -23,8 +23,10 @@ final class DocumentKeys {
     private static final int NAME = 'n';
     private static final int CHECK = 'o';
     private static final int PART = 'p';
+    private static final int ANCHORS = 'q';
     private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
+    private static final int THREAD = 't';
     private static final int HELD_RECORD = 'u';
     private static final int UNAPPLIED_RECORD = 'v';
     private static final int AUTHOR = 'w';
@@ -139,6 +141,22 @@ final class DocumentKeys {
 
     byte[] createConflictKey(long conflictId) {
         return startKey(CONFLICT).writeInt64(conflictId).toByteArray();
+    }
+
+    byte[] createThreadKey(String side, long threadId) {
+        return startKey(THREAD).writeString(side).writeInt64(threadId).toByteArray();
+    }
+
+    byte[] createThreadStartKey() {
+        return startKey(THREAD).toByteArray();
+    }
+
+    byte[] createThreadEndKey() {
+        return startKey(THREAD + 1).toByteArray();
+    }
+
+    byte[] createAnchorsKey(String side) {
+        return startKey(ANCHORS).writeString(side).toByteArray();
     }
 
     byte[] createDisputesKey() {

@@ -363,6 +363,10 @@ public final class DocumentReader {
         return new ConflictReader(store, keys, overlay);
     }
 
+    public CommentReader getComments() {
+        return new CommentReader(store, keys, overlay, job);
+    }
+
     public int getSnapshotReadCount() {
         return snapshotReadCount;
     }

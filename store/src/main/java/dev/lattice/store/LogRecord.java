@@ -99,6 +99,10 @@ public sealed interface LogRecord {
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
             case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
             case DisputeCheckpoint.KIND -> new DisputeCheckpoint(documentId, reader.readBytes());
+            case CommentThreads.KIND ->
+                new CommentThreads(
+                        documentId, reader.readList(fields -> StoredThread.readFrom(fields.readDelimited())));
+            case CommentAnchors.KIND -> new CommentAnchors(documentId, reader.readString(), reader.readBytes());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
             case Deletion.KIND -> new Deletion(documentId);
             case Restoration.KIND ->
@@ -392,6 +396,31 @@ public sealed interface LogRecord {
         @Override
         public byte[] encode() {
             return startRecord(KIND, documentId, bytes.length).writeBytes(bytes).toByteArray();
+        }
+    }
+
+    /** Creates or replaces threads of comments, all or none. */
+    record CommentThreads(String documentId, List<StoredThread> threads) implements LogRecord {
+        private static final int KIND = 50;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 256)
+                    .writeList(threads, ByteWriter::writeDelimited)
+                    .toByteArray();
+        }
+    }
+
+    /** Replaces the checkpoint of the ranges of one side's threads. It only shortens the next owner's replay. */
+    record CommentAnchors(String documentId, String side, byte[] bytes) implements LogRecord {
+        private static final int KIND = 51;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, bytes.length)
+                    .writeString(side)
+                    .writeBytes(bytes)
+                    .toByteArray();
         }
     }
 

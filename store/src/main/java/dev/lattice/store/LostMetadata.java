@@ -27,7 +27,8 @@ final class LostMetadata {
                 false,
                 rebuildConflictState(stored.head().conflicts(), store, keys),
                 Schema.INITIAL_VERSION,
-                stored.head().stopped());
+                stored.head().stopped(),
+                stored.head().hasComments());
         return new DocumentMetadata(head, rebuildSchedule(store, keys));
     }
 

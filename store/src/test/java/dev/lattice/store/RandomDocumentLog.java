@@ -14,6 +14,8 @@ import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.comment.Comment;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.storage.KeyValueReader;
@@ -143,6 +145,16 @@ final class RandomDocumentLog {
                 new Failure(ErrorCode.DOCUMENT_NOT_FOUND, "Document " + documentId + " does not exist", 0));
     }
 
+    private LogRecord createCommentRecord(int id, long versionSeq) {
+        String side = seq % 2 == 0 ? CommentThread.SHARED : "buyer";
+        var thread = CommentThread.createThread(
+                side, 0, 1, false, List.of(new Comment(seq % 3 + 1, "user", "Name", seq, "Why?", false)));
+        return id == 2
+                ? new LogRecord.CommentThreads(
+                        documentId, List.of(new StoredThread(thread, versionSeq, "", List.of(seq))))
+                : new LogRecord.CommentAnchors(documentId, side, new byte[] {(byte) seq});
+    }
+
     private LogRecord createUnnumberedRecord() {
         long versionSeq = random.nextLong(seq) + 1;
         int id = random.nextInt(3) + 1;
@@ -162,7 +174,10 @@ final class RandomDocumentLog {
             case 6 -> createRefusal();
             case 7 -> new LogRecord.VersionName(documentId, versionSeq, "Keyed", new RequestKey(0, random.nextLong()));
             case 8 -> new LogRecord.NonceReset(documentId);
-            case 10 -> new LogRecord.ReadAccess(documentId, seq + 1, "user", versionSeq);
+            case 10 ->
+                id == 1
+                        ? new LogRecord.ReadAccess(documentId, seq + 1, "user", versionSeq)
+                        : createCommentRecord(id, versionSeq);
             case 11 ->
                 seq % 2 == 0
                         ? new LogRecord.EditBase(documentId, seq + 1, versionSeq)

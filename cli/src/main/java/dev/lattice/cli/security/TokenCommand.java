@@ -40,6 +40,9 @@ public final class TokenCommand implements Callable<Integer> {
     @Option(names = "--history", description = "Permits reading past versions and the log.")
     private boolean history;
 
+    @Option(names = "--side", description = "The party whose private comments the user reads and writes.")
+    private @Nullable String side;
+
     @Option(
             names = "--expires-in",
             defaultValue = "12h",
@@ -57,7 +60,14 @@ public final class TokenCommand implements Callable<Integer> {
                 ? LocalCluster.open(dataDirectory).getTokenSecret()
                 : SecretFiles.readSecret(tokenOptions.secretFile);
         System.out.println(new TokenIssuer(secret, tokenOptions.issuer, tokenOptions.audience)
-                .issueToken(user, Objects.requireNonNullElse(displayName, user), documentId, role, history, lifetime));
+                .issueToken(
+                        user,
+                        Objects.requireNonNullElse(displayName, user),
+                        documentId,
+                        role,
+                        history,
+                        lifetime,
+                        side));
         return 0;
     }
 }

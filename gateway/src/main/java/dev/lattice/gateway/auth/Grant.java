@@ -3,6 +3,7 @@ package dev.lattice.gateway.auth;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.comment.CommentThread;
 
 /**
  * The verified claims of a token.
@@ -10,6 +11,7 @@ import dev.lattice.protocol.cluster.Revocation;
  * @param name the display name
  * @param documentId one document, or {@link #ALL_DOCUMENTS}
  * @param issuedAtMillis 0 if the token does not say, so that every revocation of the user covers it
+ * @param side the party whose private comments the user reads, or empty
  */
 public record Grant(
         String user,
@@ -19,14 +21,37 @@ public record Grant(
         boolean history,
         long expiresAtMillis,
         long issuedAtMillis,
-        long notBeforeMillis) {
+        long notBeforeMillis,
+        String side) {
     public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
 
     /** What a viewer's token without an issue time covers: the time in which the clients of a lost gateway are back. */
     private static final long RECOVERY_MILLIS = 10_000;
 
+    /** Creates the grant of a user without a side. */
+    public Grant(
+            String user,
+            String name,
+            String documentId,
+            Role role,
+            boolean history,
+            long expiresAtMillis,
+            long issuedAtMillis,
+            long notBeforeMillis) {
+        this(
+                user,
+                name,
+                documentId,
+                role,
+                history,
+                expiresAtMillis,
+                issuedAtMillis,
+                notBeforeMillis,
+                CommentThread.SHARED);
+    }
+
     Grant withoutIssueTime() {
-        return new Grant(user, name, documentId, role, history, expiresAtMillis, 0, notBeforeMillis);
+        return new Grant(user, name, documentId, role, history, expiresAtMillis, 0, notBeforeMillis, side);
     }
 
     /** Returns the name that a write carries to the owner, or an empty string if it is the user's ID. */

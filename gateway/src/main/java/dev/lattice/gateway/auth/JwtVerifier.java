@@ -17,6 +17,7 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.comment.CommentThread;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.text.ParseException;
@@ -125,6 +126,7 @@ public final class JwtVerifier implements TokenVerifier {
     private static Grant readGrant(JWTClaimsSet claims) throws ParseException, BadJWTException {
         String user = requireText("sub", claims.getSubject());
         String name = claims.getStringClaim(TokenClaims.NAME);
+        String side = claims.getStringClaim(TokenClaims.SIDE);
         Role role = Role.findByWireName(claims.getStringClaim(TokenClaims.ROLE))
                 .orElseThrow(
                         () -> new BadJWTException("claim role must be viewer, commenter, suggester, editor or admin"));
@@ -136,7 +138,8 @@ public final class JwtVerifier implements TokenVerifier {
                 Boolean.TRUE.equals(claims.getBooleanClaim(TokenClaims.HISTORY)),
                 toEpochMillis(claims.getExpirationTime()),
                 toEpochMillis(claims.getIssueTime()),
-                toEpochMillis(claims.getNotBeforeTime()));
+                toEpochMillis(claims.getNotBeforeTime()),
+                side == null ? CommentThread.SHARED : requireText(TokenClaims.SIDE, side));
     }
 
     private static long toEpochMillis(@Nullable Date time) {

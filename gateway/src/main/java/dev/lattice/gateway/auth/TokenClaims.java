@@ -6,6 +6,7 @@ final class TokenClaims {
     static final String DOCUMENT = "doc";
     static final String ROLE = "role";
     static final String HISTORY = "history";
+    static final String SIDE = "side";
 
     private TokenClaims() {}
 }

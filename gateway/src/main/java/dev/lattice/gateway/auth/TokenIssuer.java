@@ -9,6 +9,7 @@ import com.nimbusds.jwt.SignedJWT;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import org.jspecify.annotations.Nullable;
 
 /** Signs the HS256 tokens that {@link JwtVerifier#forSecret} accepts. Thread-safe. */
 public final class TokenIssuer {
@@ -25,6 +26,18 @@ public final class TokenIssuer {
     /** @param documentId one document, or {@link Grant#ALL_DOCUMENTS} */
     public String issueToken(
             String user, String name, String documentId, Role role, boolean history, Duration lifetime) {
+        return issueToken(user, name, documentId, role, history, lifetime, null);
+    }
+
+    /** A null {@code side} omits that claim. */
+    public String issueToken(
+            String user,
+            String name,
+            String documentId,
+            Role role,
+            boolean history,
+            Duration lifetime,
+            @Nullable String side) {
         Instant now = Instant.now();
         JWTClaimsSet claims = new JWTClaimsSet.Builder()
                 .issuer(issuer)
@@ -36,6 +49,7 @@ public final class TokenIssuer {
                 .claim(TokenClaims.DOCUMENT, documentId)
                 .claim(TokenClaims.ROLE, role.getWireName())
                 .claim(TokenClaims.HISTORY, history)
+                .claim(TokenClaims.SIDE, side)
                 .build();
         var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
         try {

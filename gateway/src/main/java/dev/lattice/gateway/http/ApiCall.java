@@ -6,6 +6,7 @@ import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -14,6 +15,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
@@ -45,6 +47,7 @@ public final class ApiCall {
     private static final long BUSY_TIMEOUT_MILLIS = 5_000;
 
     private final RequestClient requests;
+    private final ClusterLevel clusterLevel;
     private final ResumeTokens resumeTokens;
     private final RandomGenerator random;
     private final LongSupplier clock;
@@ -69,6 +72,7 @@ public final class ApiCall {
             ByteChunks body,
             Job job) {
         this.requests = core.getRequests();
+        this.clusterLevel = core.getClusterLevel();
         this.resumeTokens = core.getResumeTokens();
         this.random = core.getRandom();
         this.clock = core::getWallClockMillis;
@@ -81,6 +85,10 @@ public final class ApiCall {
         this.idempotencyKey = Objects.requireNonNullElse(request.idempotencyKey(), "");
         this.body = body;
         this.job = job;
+    }
+
+    boolean isEnabled(Feature feature) {
+        return clusterLevel.isEnabled(feature);
     }
 
     private boolean hasIdempotencyKey() {

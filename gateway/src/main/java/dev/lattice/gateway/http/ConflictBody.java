@@ -40,7 +40,7 @@ final class ConflictBody {
         }
     }
 
-    private static int readIndex(String name, JsonParser parser) throws IOException {
+    static int readIndex(String name, JsonParser parser) throws IOException {
         if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                 || parser.getLongValue() < 0
                 || parser.getLongValue() > Schema.MAX_DOCUMENT_LENGTH) {

@@ -26,6 +26,7 @@ public final class HttpApi {
                     HistoryRoutes.ROUTES,
                     LifecycleRoutes.ROUTES,
                     ConflictRoutes.ROUTES,
+                    CommentRoutes.ROUTES,
                     NameRoutes.ROUTES,
                     RevocationRoutes.ROUTES)
             .flatMap(List::stream)

@@ -25,6 +25,8 @@ public interface SubscriptionListener {
 
     void onConflictsChanged(OwnerMessage.ConflictsChanged changed);
 
+    void onCommentsChanged(OwnerMessage.CommentsChanged changed);
+
     /** The document, or the next entries, need {@code schemaVersion}. */
     void onSchemaRaised(int schemaVersion);
 

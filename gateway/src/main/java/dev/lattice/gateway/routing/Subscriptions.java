@@ -168,6 +168,8 @@ public final class Subscriptions {
             listener.onFrozen();
         } else if (message instanceof OwnerMessage.ConflictsChanged changed) {
             listener.onConflictsChanged(changed);
+        } else if (message instanceof OwnerMessage.CommentsChanged changed) {
+            listener.onCommentsChanged(changed);
         }
     }
 

@@ -571,11 +571,15 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         if (!newGrant.user().equals(getGrant().user())) {
             throw new RefusalException(ErrorCode.FORBIDDEN, "A refreshed token must be for the same user");
         }
+        String previousSide = getGrant().side();
         adoptGrant(newGrant);
         resumeClaims = resumeClaims == null ? null : resumeClaims.withGrant(newGrant);
         renewResumeToken();
         sendControl(
                 new ServerMessage.TokenAccepted(newGrant.role().getWireName(), getRemainingLifetimeMillis()).toBytes());
+        if (!newGrant.side().equals(previousSide)) {
+            Objects.requireNonNull(stream).getComments().announceComments(this);
+        }
     }
 
     /** Converts the expiry to monotonic time, so that a step of the wall clock does not affect open connections. */

@@ -47,6 +47,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private final List<FanOut> fanOuts = new CopyOnWriteArrayList<>();
 
     private final StreamPresence presence;
+    private final StreamComments comments = new StreamComments();
     private final DocumentLatency latency;
     private final Subscription subscription;
     private final Map<Long, ClientSession> sessions = new LinkedHashMap<>(4);
@@ -170,8 +171,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         return fanOut;
     }
 
-    /** Tells a session that has just opened if the document is frozen, and if it may have conflicts. */
+    /** Tells a session that has just opened if the document is frozen, and if it may have conflicts or comments. */
     void announceState(ClientSession session) {
+        comments.announceComments(session);
         announceFreeze(session);
         if (hasHadConflicts) {
             session.sendControl(new ServerMessage.ConflictsChanged(List.of()).toBytes());
@@ -234,6 +236,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     /** Only the head has one, because a copy of an earlier version may hold the placeholders of an {@link EntryMask}. */
     OptionalInt findChecksum(long seq) {
         return seq == checksumSeq && seq == headSeq ? OptionalInt.of(checksum) : OptionalInt.empty();
+    }
+
+    StreamComments getComments() {
+        return comments;
     }
 
     StreamPresence getPresence() {
@@ -339,6 +345,11 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
                     .toList()
                     .forEach(session -> session.sendControl(notice));
         }
+    }
+
+    @Override
+    public void onCommentsChanged(OwnerMessage.CommentsChanged changed) {
+        comments.handleChange(changed, streamOpenSessions());
     }
 
     @Override

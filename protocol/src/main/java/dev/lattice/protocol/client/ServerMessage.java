@@ -64,6 +64,8 @@ public sealed interface ServerMessage extends TypedMessage {
             case Uploaded.TYPE -> new Uploaded(fields.readVarint(), fields.readVarint32());
             case EditsPart.TYPE ->
                 new EditsPart(fields.readVarint(), fields.readVarint32(), fields.readVarint32(), fields.readBytes());
+            case Comments.TYPE -> new Comments(fields.readBytes());
+            case CommentsChanged.TYPE -> new CommentsChanged();
             case Marks.TYPE -> new Marks(MarkChanges.readFrom(fields));
             case ConflictsChanged.TYPE -> new ConflictsChanged(fields.readList(ByteReader::readString));
             default -> null;
@@ -428,6 +430,34 @@ public sealed interface ServerMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             changes.writeTo(writer);
         }
+    }
+
+    /** An encoded {@code ThreadList} of the threads that have changed. */
+    record Comments(byte[] threads) implements ServerMessage {
+        public static final int TYPE = 42;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeBytes(threads);
+        }
+    }
+
+    /** Any thread may have changed, so the client must list them. */
+    record CommentsChanged() implements ServerMessage {
+        public static final int TYPE = 43;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
     }
 
     /** The stored conflicts of {@code users}, or of any user if it is empty, may have changed. */

@@ -47,6 +47,11 @@ public final class DeclarationCodec {
         return writer.toByteArray();
     }
 
+    /** Returns whether the edit of {@code encoded} may declare sources, or could not declare any. */
+    public static boolean mayHaveSources(byte[] encoded) {
+        return (encoded[0] & (HAS_REFERENCES | IS_OPAQUE)) != 0;
+    }
+
     /** Throws {@link MalformedDataException}. Unknown flags and bytes after the known fields are ignored. */
     public static Declaration decode(byte[] encoded) {
         var reader = new ByteReader(encoded);

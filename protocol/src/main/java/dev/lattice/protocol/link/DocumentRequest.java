@@ -10,6 +10,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.protocol.comment.Commenter;
 import dev.lattice.protocol.history.Author;
 import java.util.List;
 
@@ -71,6 +72,9 @@ public sealed interface DocumentRequest extends TypedMessage {
                 new Revoke(Revocation.readFrom(fields), fields.readString(), fields.readList(ByteReader::readInt64));
             case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
             case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
+            case ListComments.TYPE -> new ListComments(fields.readString());
+            case ChangeComments.TYPE ->
+                new ChangeComments(Commenter.readFrom(fields), fields.readVarint(), fields.readBytes());
             case Cancel.TYPE -> new Cancel();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -524,6 +528,37 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(user);
+        }
+    }
+
+    /** Lists the shared threads and those of {@code side}, linearizably. Answered by {@code Comments}. */
+    record ListComments(String side) implements DocumentRequest {
+        public static final int TYPE = 64;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(side);
+        }
+    }
+
+    /** Applies an encoded {@code CommentChange}, once for each {@code changeId}. Answered by {@code Comments}, with the changed threads. */
+    record ChangeComments(Commenter commenter, long changeId, byte[] change) implements DocumentRequest {
+        public static final int TYPE = 65;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            commenter.writeTo(writer);
+            writer.writeVarint(changeId).writeBytes(change);
         }
     }
 

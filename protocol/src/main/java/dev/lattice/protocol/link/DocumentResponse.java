@@ -9,6 +9,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.protocol.comment.ThreadList;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.history.Version;
@@ -76,6 +77,7 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readList(Conflict::readFrom).stream()
                                 .map(conflict -> conflict.readUsers(fields))
                                 .toList());
+            case Comments.TYPE -> new Comments(ByteChunks.wrap(fields.readBytes()));
             case Frozen.TYPE -> new Frozen(fields.readVarint(), fields.readString(), fields.readVarint());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -283,6 +285,34 @@ public sealed interface DocumentResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq).writeString(user).writeVarint(timeMillis);
+        }
+    }
+
+    /** An encoded {@link ThreadList}, in document order. */
+    record Comments(ByteChunks chunks) implements Divisible {
+        public static final int TYPE = 64;
+
+        public static Comments fromList(ThreadList list) {
+            return new Comments(ByteChunks.wrap(list.toBytes()));
+        }
+
+        public ThreadList decodeList() {
+            return ThreadList.readFrom(new ByteReader(chunks.joinChunks()));
+        }
+
+        @Override
+        public Comments withChunks(ByteChunks newChunks) {
+            return new Comments(newChunks);
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeBytes(chunks.joinChunks());
         }
     }
 

@@ -86,6 +86,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint32(),
                         fields.readList(ByteReader::readString),
                         fields.hasRemaining() ? MarkChanges.readFrom(fields) : null);
+            case CommentsChanged.TYPE ->
+                new CommentsChanged(fields.readVarint32(), fields.readString(), fields.readBytes());
             case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
@@ -469,6 +471,21 @@ public sealed interface OwnerMessage extends TypedMessage {
             if (changes != null) {
                 changes.writeTo(writer);
             }
+        }
+    }
+
+    /** Threads of {@code side} have changed. {@code threads} is an encoded {@code ThreadList}, or empty if clients must list them. */
+    record CommentsChanged(int subscriptionId, String side, byte[] threads) implements SubscriptionMessage {
+        public static final int TYPE = 64;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeString(side).writeBytes(threads);
         }
     }
 

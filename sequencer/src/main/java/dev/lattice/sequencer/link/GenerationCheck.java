@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.comment.CommentChange;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -22,6 +23,8 @@ record GenerationCheck(long generation, boolean isRequired) {
                 request instanceof DocumentRequest.SubmitEdit
                         || request instanceof DocumentRequest.NameVersion
                         || request instanceof DocumentRequest.StoreConflict
+                        || (request instanceof DocumentRequest.ChangeComments comments
+                                && CommentChange.isAddition(comments.change()))
                         || request instanceof DocumentRequest.Freeze);
     }
 

@@ -135,6 +135,20 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ListConflicts list) {
             ConflictRequest.handleRequest(
                     context, documentId, respond, conflicts -> conflicts.listConflicts(list.user()));
+        } else if (request instanceof DocumentRequest.ListComments list) {
+            LifecycleRequest.handleRequest(
+                    context,
+                    documentId,
+                    respond,
+                    confirmed -> context.commentWorkers()
+                            .listThreads(confirmed.document(), list.side(), respond.job(), respond));
+        } else if (request instanceof DocumentRequest.ChangeComments change) {
+            LifecycleRequest.handleRequest(
+                    context,
+                    documentId,
+                    respond,
+                    confirmed -> context.commentWorkers()
+                            .changeThreads(confirmed.document(), change, respond.job(), respond));
         } else if (request instanceof DocumentRequest.Delete delete) {
             LifecycleRequest.handleDeletion(context, documentId, delete, respond);
         } else if (request instanceof DocumentRequest.Revoke revoke) {

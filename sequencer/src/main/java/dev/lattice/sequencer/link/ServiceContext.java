@@ -2,6 +2,7 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.comment.CommentWorkers;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.SequencerMetrics;
@@ -15,6 +16,7 @@ public record ServiceContext(
         ServedShards shards,
         ActiveDocuments activeDocuments,
         ConflictWorkers conflictWorkers,
+        CommentWorkers commentWorkers,
         ShardDirectory directory,
         RevocationRelay revocations,
         KeyedRequests keyedRequests,

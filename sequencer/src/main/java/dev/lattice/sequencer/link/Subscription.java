@@ -2,7 +2,9 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Schema;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One gateway link's cursor into a document's log. */
@@ -23,6 +25,9 @@ final class Subscription {
 
     /** Whether the gateway has missed a change of the conflicts, so that its clients must list them. */
     boolean missedConflicts;
+
+    /** The sides of which the gateway has missed a change of the comments. */
+    final Set<String> missedCommentSides = new LinkedHashSet<>(0);
 
     /** Whether the gateway has missed a change of the participants, so that it needs their list. */
     boolean missedPresence;

@@ -5,8 +5,10 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.comment.CommentWorkers;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.store.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Topic implements DocumentLog.Listener {
     final DocumentLog document;
     private final ConflictWorkers conflictWorkers;
+    private final CommentWorkers commentWorkers;
     private final int maxFrameBytes;
     private final Runnable onEmpty;
     private final List<Subscription> subscriptions = new ArrayList<>(2);
@@ -32,9 +35,15 @@ final class Topic implements DocumentLog.Listener {
     Topic(DocumentLog document, ServiceContext context, Runnable onEmpty) {
         this.document = document;
         this.conflictWorkers = context.conflictWorkers();
+        this.commentWorkers = context.commentWorkers();
         this.maxFrameBytes = context.settings().maxLiveFrameBytes();
         this.loop = context.loop();
         this.onEmpty = onEmpty;
+    }
+
+    @Override
+    public void onEditCommitted(LogRecord.Edit edit) {
+        commentWorkers.handleEdit(document, edit);
     }
 
     @Override
@@ -69,6 +78,18 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
+    public void onCommentsChanged(String side, byte[] threads) {
+        for (Subscription subscription : subscriptions) {
+            if (subscription.session.isWritable()) {
+                subscription.session.sendMessage(new OwnerMessage.CommentsChanged(subscription.id, side, threads));
+            } else {
+                subscription.missedCommentSides.add(side);
+                advanceSubscription(subscription);
+            }
+        }
+    }
+
+    @Override
     public void onClosed(Failure failure) {
         if (participants != null) {
             participants.close();
@@ -92,6 +113,10 @@ final class Topic implements DocumentLog.Listener {
                 subscription.id, document.getEpoch(), document.getGeneration(), document.getCommittedSeq()));
         advanceSubscription(subscription);
         conflictWorkers.resumeChecks(document);
+        commentWorkers.listSides(document, () -> subscription.session.isCurrent(subscription), sides -> {
+            subscription.missedCommentSides.addAll(sides);
+            advanceSubscription(subscription);
+        });
     }
 
     void removeSubscription(Subscription subscription) {
@@ -117,6 +142,11 @@ final class Topic implements DocumentLog.Listener {
         if (subscription.missedConflicts) {
             session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, List.of(), null));
             subscription.missedConflicts = false;
+        }
+        if (!subscription.missedCommentSides.isEmpty()) {
+            subscription.missedCommentSides.forEach(
+                    side -> session.sendMessage(new OwnerMessage.CommentsChanged(subscription.id, side, new byte[0])));
+            subscription.missedCommentSides.clear();
         }
         if (subscription.missedPresence) {
             sendParticipants(subscription);

@@ -46,6 +46,9 @@ public final class DocumentLog {
         /** Conflicts of {@code users} have changed. Without {@code changes}, any conflict may have. */
         default void onConflictsChanged(List<String> users, @Nullable MarkChanges changes) {}
 
+        /** {@code threads} is an encoded list of the changed threads of {@code side}, or empty if any may have changed. */
+        default void onCommentsChanged(String side, byte[] threads) {}
+
         /** This node no longer serves the document, or the document was deleted. */
         void onClosed(Failure failure);
     }
@@ -208,6 +211,10 @@ public final class DocumentLog {
 
     public void announceConflicts(List<String> users, @Nullable MarkChanges changes) {
         listeners.forEach(listener -> listener.onConflictsChanged(users, changes));
+    }
+
+    public void announceComments(String side, byte[] threads) {
+        listeners.forEach(listener -> listener.onCommentsChanged(side, threads));
     }
 
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */

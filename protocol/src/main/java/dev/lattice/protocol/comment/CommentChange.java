@@ -1,0 +1,112 @@
+package dev.lattice.protocol.comment;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
+
+/** One change of a document's comments. */
+public sealed interface CommentChange extends Encodable {
+    static CommentChange readFrom(ByteReader reader) {
+        int kind = reader.readByte();
+        return switch (kind) {
+            case Addition.KIND ->
+                new Addition(
+                        reader.readVarint(),
+                        reader.readVarint32(),
+                        reader.readVarint32(),
+                        reader.readString(),
+                        reader.readBoolean());
+            case Import.KIND -> new Import(ThreadList.readFrom(reader));
+            case Reply.KIND -> new Reply(reader.readVarint(), reader.readString());
+            case Resolution.KIND -> new Resolution(reader.readVarint(), reader.readBoolean());
+            case Rewrite.KIND -> new Rewrite(reader.readVarint(), reader.readString());
+            case Removal.KIND -> new Removal(reader.readVarint());
+            case Sharing.KIND -> new Sharing(reader.readVarint());
+            default -> throw new MalformedDataException("Unknown comment change kind=" + kind);
+        };
+    }
+
+    /** Returns whether {@code encoded} is an {@link Addition}, the only change in which a caller names a version. */
+    static boolean isAddition(byte[] encoded) {
+        return encoded[0] == Addition.KIND;
+    }
+
+    /** A change of the thread that has the comment {@code commentId}. */
+    sealed interface ThreadChange extends CommentChange {
+        long commentId();
+    }
+
+    /** Starts a thread on the range {@code [start, end)} of version {@code seq}. */
+    record Addition(long seq, int start, int end, String text, boolean isPrivate) implements CommentChange {
+        private static final int KIND = 1;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(KIND)
+                    .writeVarint(seq)
+                    .writeVarint(start)
+                    .writeVarint(end)
+                    .writeString(text)
+                    .writeBoolean(isPrivate);
+        }
+    }
+
+    /** Adds the threads of a file, with their authors' names and times. The owner replaces their IDs and users. */
+    record Import(ThreadList list) implements CommentChange {
+        private static final int KIND = 2;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            list.writeTo(writer.writeByte(KIND));
+        }
+    }
+
+    record Reply(long commentId, String text) implements ThreadChange {
+        private static final int KIND = 3;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(KIND).writeVarint(commentId).writeString(text);
+        }
+    }
+
+    record Resolution(long commentId, boolean isResolved) implements ThreadChange {
+        private static final int KIND = 4;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(KIND).writeVarint(commentId).writeBoolean(isResolved);
+        }
+    }
+
+    /** Replaces the text of the user's own comment. */
+    record Rewrite(long commentId, String text) implements ThreadChange {
+        private static final int KIND = 5;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(KIND).writeVarint(commentId).writeString(text);
+        }
+    }
+
+    /** Deletes a reply, or a thread by its first comment. */
+    record Removal(long commentId) implements ThreadChange {
+        private static final int KIND = 6;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(KIND).writeVarint(commentId);
+        }
+    }
+
+    /** Replaces a private thread by a shared one, whose revision shows nothing of the private changes. */
+    record Sharing(long commentId) implements ThreadChange {
+        private static final int KIND = 7;
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeByte(KIND).writeVarint(commentId);
+        }
+    }
+}

@@ -1,0 +1,281 @@
+package dev.lattice.sequencer.comment;
+
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.comment.Comment;
+import dev.lattice.protocol.comment.CommentChange;
+import dev.lattice.protocol.comment.CommentThread;
+import dev.lattice.protocol.comment.Commenter;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.store.StoredThread;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Computes the threads that one request changes. It reads only the sides that the request's user may read. */
+final class ThreadEditor {
+    /** These three limits apply to the shared threads, and to those of each side, separately. */
+    static final int MAX_THREAD_COUNT = 10_000;
+
+    static final int MAX_SIDE_BYTES = 8 << 20;
+    static final int MAX_THREAD_BYTES = 256 << 10;
+
+    private static final int MAX_CHANGE_ID_COUNT = 1_000;
+    private static final int MAX_QUOTE_LENGTH = 64;
+
+    /** A deleted thread keeps this much of the quota, which bounds their number. */
+    private static final int THREAD_OVERHEAD_BYTES = 32;
+
+    /**
+     * @param changedThreads to be logged in one record. Empty for a repetition
+     * @param answeredIds the threads of the answer
+     */
+    record Result(List<StoredThread> changedThreads, Set<Long> answeredIds) {}
+
+    /** A permanent refusal. Its message holds no text of a comment. */
+    static final class RefusedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final ErrorCode code;
+
+        private RefusedException(ErrorCode code, String message) {
+            super(message, null, false, false);
+            this.code = code;
+        }
+
+        Failure toFailure() {
+            return Failures.createPermanent(code, String.valueOf(getMessage()));
+        }
+    }
+
+    private final CommentView view;
+    private final Commenter commenter;
+    private final long changeId;
+    private final long nowMillis;
+
+    ThreadEditor(CommentView view, Commenter commenter, long changeId, long nowMillis) {
+        this.view = view;
+        this.commenter = commenter;
+        this.changeId = changeId;
+        this.nowMillis = nowMillis;
+    }
+
+    /** Applies {@code change} to the view, or throws a {@link RefusedException}. */
+    Result applyChange(CommentChange change) {
+        Set<Long> repeatedIds = streamReadableThreads()
+                .filter(stored -> stored.changeIds().contains(changeId))
+                .map(stored -> stored.thread().id())
+                .collect(Collectors.toSet());
+        if (!repeatedIds.isEmpty()) {
+            return new Result(List.of(), repeatedIds);
+        }
+        List<StoredThread> changed = computeThreads(change);
+        for (String side : CommentThread.listReadableSides(commenter.side())) {
+            storeThreads(
+                    side,
+                    changed.stream()
+                            .filter(stored -> stored.thread().side().equals(side))
+                            .toList());
+        }
+        return new Result(
+                changed, changed.stream().map(stored -> stored.thread().id()).collect(Collectors.toSet()));
+    }
+
+    private List<StoredThread> computeThreads(CommentChange change) {
+        if (change instanceof CommentChange.Addition addition) {
+            String side = addition.isPrivate() ? commenter.side() : CommentThread.SHARED;
+            return createThreads(
+                    addition.seq(),
+                    List.of(CommentThread.createThread(
+                            side, addition.start(), addition.end(), false, List.of(createComment(addition.text())))));
+        }
+        if (change instanceof CommentChange.Import file) {
+            var ids = new SplittableRandom(changeId);
+            return createThreads(
+                    file.list().seq(),
+                    file.list().threads().stream()
+                            .map(thread -> adoptThread(thread, ids))
+                            .toList());
+        }
+        long commentId = ((CommentChange.ThreadChange) change).commentId();
+        StoredThread stored = streamReadableThreads()
+                .filter(candidate -> findCommentIndex(candidate.thread(), commentId) >= 0)
+                .findFirst()
+                .orElseThrow(() ->
+                        new RefusedException(ErrorCode.NOT_FOUND, "The document has no comment with id=" + commentId));
+        CommentThread thread = stored.thread();
+        int index = findCommentIndex(thread, commentId);
+        Comment comment = thread.comments().get(index);
+        List<Comment> comments = new ArrayList<>(thread.comments());
+        boolean isResolved = thread.isResolved();
+        if (change instanceof CommentChange.Reply reply) {
+            comments.add(createComment(reply.text()));
+            isResolved = false;
+        } else if (change instanceof CommentChange.Resolution resolution) {
+            isResolved = resolution.isResolved();
+        } else if (change instanceof CommentChange.Rewrite rewrite) {
+            requireAuthor(comment, false);
+            comments.set(
+                    index,
+                    new Comment(commentId, comment.user(), comment.name(), comment.timeMillis(), rewrite.text(), true));
+        } else if (change instanceof CommentChange.Removal) {
+            requireAuthor(comment, commenter.isAdmin());
+            comments.subList(index, index == 0 ? comments.size() : index + 1).clear();
+        } else if (thread.isPrivate()) {
+            return shareThread(stored);
+        }
+        return List.of(reviseThread(stored, isResolved, comments));
+    }
+
+    private List<StoredThread> shareThread(StoredThread stored) {
+        CommentThread thread = stored.thread();
+        Comment first = thread.comments().get(0);
+        requireAuthor(first, commenter.isAdmin());
+        List<Comment> comments = new ArrayList<>(thread.comments());
+        comments.set(
+                0,
+                new Comment(changeId, first.user(), first.name(), first.timeMillis(), first.text(), first.isEdited()));
+        var shared = CommentThread.createThread(
+                CommentThread.SHARED, thread.start(), thread.end(), thread.isResolved(), comments);
+        return List.of(
+                reviseThread(stored, false, List.of()),
+                new StoredThread(shared, stored.originSeq(), stored.quote(), List.of(changeId)));
+    }
+
+    private StoredThread reviseThread(StoredThread stored, boolean isResolved, List<Comment> comments) {
+        List<Long> changeIds = new ArrayList<>(stored.changeIds());
+        changeIds.add(changeId);
+        if (changeIds.size() > MAX_CHANGE_ID_COUNT) {
+            // The first is the thread's creation, which must never apply again.
+            changeIds.remove(1);
+        }
+        return new StoredThread(
+                stored.thread().createRevision(isResolved, comments),
+                stored.originSeq(),
+                comments.isEmpty() ? "" : stored.quote(),
+                changeIds);
+    }
+
+    private CommentThread adoptThread(CommentThread thread, RandomGenerator ids) {
+        List<Comment> comments = thread.comments().stream()
+                .map(comment -> new Comment(
+                        Comment.createId(ids.nextLong()),
+                        commenter.user(),
+                        comment.name().isEmpty() ? commenter.name() : comment.name(),
+                        comment.timeMillis() == 0 ? nowMillis : comment.timeMillis(),
+                        comment.text(),
+                        false))
+                .toList();
+        return CommentThread.createThread(
+                thread.isPrivate() ? commenter.side() : CommentThread.SHARED,
+                thread.start(),
+                thread.end(),
+                thread.isResolved(),
+                comments);
+    }
+
+    private List<StoredThread> createThreads(long seq, List<CommentThread> threads) {
+        if (seq > view.seq) {
+            Failure failure = Failures.createFutureSeq(seq, view.seq);
+            throw new RefusedException(failure.code(), failure.message());
+        }
+        Document content = view.reader.readContent(seq);
+        return threads.stream()
+                .map(thread -> new StoredThread(
+                        thread, seq, readQuote(content, seq, thread.start(), thread.end()), List.of(changeId)))
+                .toList();
+    }
+
+    private static String readQuote(Document content, long seq, int start, int end) {
+        if (end > content.getLength() || splitsSurrogatePair(content, start) || splitsSurrogatePair(content, end)) {
+            throw new RefusedException(
+                    ErrorCode.MALFORMED_REQUEST,
+                    "The range from start=%d to end=%d must lie within the length=%d of seq=%d, and split no surrogate pair"
+                            .formatted(start, end, content.getLength(), seq));
+        }
+        var quote = new StringBuilder();
+        for (int index = start;
+                index < end && (quote.length() < MAX_QUOTE_LENGTH || splitsSurrogatePair(content, index));
+                index++) {
+            quote.append(content.getCharAt(index));
+        }
+        return quote.toString();
+    }
+
+    private static boolean splitsSurrogatePair(Document content, int index) {
+        return index < content.getLength() && Character.isLowSurrogate(content.getCharAt(index));
+    }
+
+    /** A change that adds no text succeeds also at a limit. */
+    private void storeThreads(String side, List<StoredThread> changed) {
+        Map<Long, StoredThread> threads = view.readThreads(side);
+        long addedBytes = 0;
+        for (StoredThread stored : changed) {
+            StoredThread previous = threads.put(stored.thread().id(), stored);
+            int byteCount = countBytes(stored);
+            requireWithinLimit("thread's byteCount", byteCount, MAX_THREAD_BYTES);
+            addedBytes += byteCount - (previous == null ? 0 : countBytes(previous));
+        }
+        if (addedBytes > 0) {
+            String owner = side.equals(CommentThread.SHARED) ? "shared comments' " : "private comments' ";
+            requireWithinLimit(
+                    owner + "byteCount",
+                    threads.values().stream()
+                            .mapToLong(ThreadEditor::countBytes)
+                            .sum(),
+                    MAX_SIDE_BYTES);
+            requireWithinLimit(
+                    owner + "threadCount",
+                    threads.values().stream()
+                            .filter(stored -> !stored.thread().isDeleted())
+                            .count(),
+                    MAX_THREAD_COUNT);
+        }
+    }
+
+    /** Omits the revision, whose encoding grows with any change. */
+    private static int countBytes(StoredThread stored) {
+        return THREAD_OVERHEAD_BYTES
+                + stored.thread().comments().stream()
+                        .mapToInt(comment -> comment.toBytes().length)
+                        .sum();
+    }
+
+    private static void requireWithinLimit(String name, long value, long limit) {
+        if (value > limit) {
+            throw new RefusedException(
+                    ErrorCode.DOCUMENT_TOO_LARGE,
+                    "The %s=%d would exceed the limit of %d; delete comments first".formatted(name, value, limit));
+        }
+    }
+
+    private void requireAuthor(Comment comment, boolean isExempt) {
+        if (!isExempt && !comment.user().equals(commenter.user())) {
+            throw new RefusedException(
+                    ErrorCode.FORBIDDEN, "The comment with id=" + comment.id() + " belongs to another user");
+        }
+    }
+
+    private Comment createComment(String text) {
+        return new Comment(changeId, commenter.user(), commenter.name(), nowMillis, text, false);
+    }
+
+    private Stream<StoredThread> streamReadableThreads() {
+        return CommentThread.listReadableSides(commenter.side()).stream()
+                .flatMap(side -> view.readThreads(side).values().stream());
+    }
+
+    private static int findCommentIndex(CommentThread thread, long commentId) {
+        return IntStream.range(0, thread.comments().size())
+                .filter(index -> thread.comments().get(index).id() == commentId)
+                .findFirst()
+                .orElse(-1);
+    }
+}

@@ -1,0 +1,137 @@
+import type { CommentThread, LatticeDocument } from "@lattice-docs/client";
+import { type EditorState, Plugin, PluginKey } from "prosemirror-state";
+import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
+
+import { findScreenPosition } from "../binding/screen-positions.js";
+import { expandToGraphemes } from "../conflicts/conflict-plugin.js";
+
+/** ProseMirror's mapping only approximates how a range follows edits, so the SDK's ranges replace it this often. */
+const CORRECTION_DELAY_MILLIS = 500;
+
+export interface ScreenRange {
+  readonly from: number;
+  readonly to: number;
+}
+
+interface CommentState {
+  /** The spec of each thread's decoration has its `threadId`. */
+  readonly decorations: DecorationSet;
+  /** The text of the comment that the user is writing. */
+  readonly draft: ScreenRange | null;
+  readonly activeId: string | null;
+}
+
+interface DecorationSpec {
+  readonly threadId?: string;
+  readonly className: string;
+}
+
+const commentKey = new PluginKey<CommentState>("comments");
+
+/**
+ * Highlights the text of each open thread with the class `lattice-comment`. A private one also gets `lattice-comment-private`,
+ * and the active one and the draft get `lattice-comment-active`.
+ */
+export function createCommentPlugin(liveDocument: LatticeDocument): Plugin {
+  return new Plugin<CommentState>({
+    key: commentKey,
+    state: {
+      init: () => ({ decorations: DecorationSet.empty, draft: null, activeId: null }),
+      apply(transaction, previous) {
+        const change = transaction.getMeta(commentKey) as Partial<CommentState> | undefined;
+        if (change !== undefined || !transaction.docChanged) return change ? { ...previous, ...change } : previous;
+        const { mapping, doc } = transaction;
+        const { draft, decorations } = previous;
+        const to = draft && mapping.map(draft.to, -1);
+        return {
+          ...previous,
+          decorations: decorations.map(mapping, doc),
+          draft: draft && { from: Math.min(mapping.map(draft.from), to!), to: to! },
+        };
+      },
+    },
+    props: { decorations: (state) => commentKey.getState(state)!.decorations },
+    view(view) {
+      let timerId: number | undefined;
+      let hasThreads = liveDocument.comments.getThreads().length > 0;
+      const scheduleUpdate = (delayMillis: number) => {
+        timerId ??= window.setTimeout(() => {
+          timerId = undefined;
+          // Redrawing a line can end a composition in it.
+          if (view.composing) scheduleUpdate(CORRECTION_DELAY_MILLIS);
+          else updateHighlights(view, liveDocument, {});
+        }, delayMillis);
+      };
+      const unsubscribe = liveDocument.on("comments", () => {
+        hasThreads = true;
+        scheduleUpdate(0);
+      });
+      if (hasThreads) scheduleUpdate(0);
+      return {
+        update: ({ state }, previous) => {
+          if (hasThreads && state.doc !== previous.doc) scheduleUpdate(CORRECTION_DELAY_MILLIS);
+        },
+        destroy: () => {
+          unsubscribe();
+          clearTimeout(timerId);
+        },
+      };
+    },
+  });
+}
+
+export function getDraftRange(state: EditorState): ScreenRange | null {
+  return commentKey.getState(state)!.draft;
+}
+
+/** Returns the thread with the shortest highlight at the caret. */
+export function findThreadAtCaret(state: EditorState): string | null {
+  const { head } = state.selection;
+  const [shortest] = commentKey
+    .getState(state)!
+    .decorations.find(head, head, ({ threadId }: DecorationSpec) => threadId !== undefined)
+    .sort((left, right) => left.to - left.from - (right.to - right.from));
+  return (shortest?.spec as DecorationSpec | undefined)?.threadId ?? null;
+}
+
+/** Applies `change`, and takes the threads' ranges from the SDK. */
+export function updateHighlights(
+  view: EditorView,
+  liveDocument: LatticeDocument,
+  change: Partial<Pick<CommentState, "draft" | "activeId">>,
+): void {
+  // The update would otherwise restore a selection that the browser has moved and not yet reported.
+  if (view.hasFocus()) view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
+  const { state } = view;
+  const { draft, activeId, decorations: current } = { ...commentKey.getState(state)!, ...change };
+  const createDecoration = (from: number, to: number, spec: DecorationSpec) =>
+    from < to ? [Decoration.inline(...expandToGraphemes(state.doc, from, to), { class: spec.className }, spec)] : [];
+  const decorateThread = ({ id, start, end, private: isPrivate }: CommentThread) =>
+    createDecoration(findScreenPosition(state, start), findScreenPosition(state, end), {
+      threadId: id,
+      className: `lattice-comment${isPrivate ? " lattice-comment-private" : ""}${id === activeId ? " lattice-comment-active" : ""}`,
+    });
+  const decorations = liveDocument.comments
+    .getThreads()
+    .filter(({ id, resolved }) => !resolved || id === activeId)
+    .flatMap(decorateThread);
+  if (draft !== null)
+    decorations.push(
+      ...createDecoration(draft.from, draft.to, { className: "lattice-comment lattice-comment-active" }),
+    );
+  const isUnchanged = formatDecorations(decorations) === formatDecorations(current.find());
+  if (isUnchanged && Object.keys(change).length === 0) return;
+  view.dispatch(
+    state.tr.setMeta(commentKey, {
+      ...change,
+      decorations: isUnchanged ? current : DecorationSet.create(state.doc, decorations),
+    }),
+  );
+}
+
+function formatDecorations(decorations: readonly Decoration[]): string {
+  return decorations
+    .map(({ from, to, spec }) => `${from}-${to}-${JSON.stringify(spec)}`)
+    .sort()
+    .join();
+}
