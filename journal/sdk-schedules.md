@@ -95,7 +95,7 @@ The next 8,000 schedules through the SDK had three more:
 
 Failed: letting any three keys end the fault of a space. That also ended the mark of words that another user's Enter had moved to a new line.
 
-## Open
+## The next 32,000 schedules
 
 16,000 new schedules ran in all, with 2,630 failovers, on builds between these fixes. Of 8,721 final conflicts, 23% covered no fault that the oracle knows. Fourteen schedules had a miss. Three are above, and two more are fixed:
 
@@ -124,5 +124,37 @@ In four, the oracle asked for more than the guarantee:
 With these changes, seeds 600,001 to 616,000 had no miss, with 2,558 failovers and 17,837 versions with a fault. Of 8,788 final conflicts, 23% covered no fault that the oracle knows. Two faults of the product in the 16,000 before suggest that rarer ones remain.
 
 In seed 30036729 of the Java search, a typist pasted `the` over the `of` that it had just typed, and another then ended `Seller` with a space before it. The oracle took the paste for no typing, and so the space for unwritten. Two Backspaces and three keys, composed before they are sent, give the same entry and declaration, and so does an input method. The oracle accepts that space after those keys, and now also after any edit that only replaces the unseen keys of its own client.
+
+## The search for 200,000
+
+Seeds from 1,000,001 had 22 misses in 70,000 schedules, and 30,000 from 2,000,001 had six more after the first fixes. The 16,000 without one had been luck.
+
+Two causes were facts that the owner guessed, and that an edit now declares with one bit each:
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 1204944, 1208052, 1208353, 1306760 | A key that was typed offline counted as online if it reached the log within 2 s of the other typist's | The SDK declares that it was offline. Not chosen: the age of the first missed entry, which cannot tell two users who reconnect together from a slow link |
+| 1105412, 1303025 | The undo of an insert brought back a fault that the insert had ended. It has no source, so it looked like a deletion | The SDK declares an undo. Not chosen: any deletion of own unseen text, because the event loop would have to start a check for every Backspace |
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 1101796, 1201948 | A deletion ended a fault beside it, and its undo took that deletion for an earlier pending edit | The deletion of the returning text is never one |
+| 1200612 | Two hunks of an undo became one, because another user had moved the text between them. Only a hunk's ends were checked | Sources that were apart in their version are disputed where they meet |
+| 1002425 | After a failover, a stored wording was still offered although its text had been pasted elsewhere | It is withheld, as a wording from a screen is |
+| 1014068, 1211756 | A choice and a concurrent paste or undo both brought back cut text | The later one is marked |
+| 1115629 | The screen without unseen text also lacked text that had been cut and pasted at one position | A fragment must be on that screen with and without such text |
+| 2101537 | An Enter had split the word of an undo, and was deleted with the first part | An undo does not write a word that such an insert has changed |
+| 2201364 | A restore joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
+| 2107736 | An undo ended at an unseen newline, and the text after that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
+| 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |
+
+In five, the oracle asked for more than the guarantee:
+
+| Seeds | Correction of the oracle |
+|---|---|
+| 2206263 | An edit that only replaces the keys that its user has just typed is typing, as in the Java oracle |
+| 1200109 | The redo of a choice has that choice's `seenSeq`: its user has read the passage |
+| 1110259, 1114715 | A key's `seenSeq` is that of its run, which a deletion can start, and has a resolution of 50 ms |
+| 1017321 | A typist writes a word on its screen that consists only of the letters of its run |
 
 At feature level 4, about 1 of 1,400 simulator schedules gives a new owner other conflicts than one detector of the whole log. See [the worker's entry](conflict-worker.md#open).

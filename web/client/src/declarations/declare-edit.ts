@@ -19,13 +19,13 @@ export function declareEdit(
   edit: Edit,
   screenSeq: number,
   seenSeq: number,
-  { references = {}, isOpaque }: Pick<Declaration, "references" | "isOpaque"> = {},
+  { references = {}, ...flags }: Pick<Declaration, "references" | "isOpaque" | "isOffline" | "isUndo"> = {},
 ): Declaration {
   const declaration = {
     screenSeq,
     seenSeq: Math.min(seenSeq, screenSeq),
     outline: encodeOutline(edit),
-    isOpaque,
+    ...flags,
     references: hasReferences(references) ? truncateLists(references) : undefined,
   };
   const sourceCount = references.sources?.length ?? 0;
@@ -33,7 +33,7 @@ export function declareEdit(
     sourceCount > MAX_LIST_SIZE ||
     (sourceCount > SMALL_SOURCE_COUNT && encodeDeclaration(declaration).length > MAX_DECLARATION_BYTES);
   return exceedsLimit
-    ? declareEdit(edit, screenSeq, seenSeq, { references: { ...references, sources: [] }, isOpaque: true })
+    ? declareEdit(edit, screenSeq, seenSeq, { ...flags, references: { ...references, sources: [] }, isOpaque: true })
     : declaration;
 }
 

@@ -11,7 +11,7 @@ import { Edit } from "../delta/edit.js";
 import type { Range } from "../delta/hunks.js";
 import { requireArgument } from "../settings.js";
 import type { EditIntent, SyncState } from "../sync/sync-state.js";
-import type { OpenOptions, SubmitOptions, UndisplayedChange } from "../types.js";
+import type { DocumentStatus, OpenOptions, SubmitOptions, UndisplayedChange } from "../types.js";
 import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "../undo/undo-history.js";
 import { LineFormatKeeper } from "./line-format-keeper.js";
 import type { LocalCopy } from "./local-copy.js";
@@ -20,6 +20,7 @@ export interface LocalEditorListener {
   readonly id: string;
   /** Whether `validateEdit` accepts any edit now. */
   readonly isEditable: boolean;
+  readonly status: DocumentStatus;
   /** Returns the canonical edit for `delta`, or throws if the document refuses it. */
   validateEdit(delta: DeltaLike): Edit;
   /** `edit` has been applied to the local copy and queued. */
@@ -90,7 +91,7 @@ export class LocalEditor {
     this.#listener.validateEdit({ ops: edit.toOps() });
     const touched = this.#conflicts.findTouchedConflicts(edit);
     const references = { ...prepared.references, dismissals: touched.flatMap(({ dismissal }) => dismissal ?? []) };
-    const intent = { seenSeq, references, isTyped: false };
+    const intent = { seenSeq, references, isTyped: false, isUndo: true };
     prepared.commit(this.#state.locateEdit(edit, intent).deletedAddresses);
     if (!edit.isEmpty || hasReferences(references)) void this.#publishEdit(edit, intent, touched);
     return edit.toDelta();
@@ -184,7 +185,8 @@ export class LocalEditor {
   }
 
   #publishEdit(edit: Edit, intent: EditIntent, conflicts: readonly TouchedConflict[], nowMillis = 0): Promise<number> {
-    const { clientSeq, saved } = this.#state.addLocalEdit(edit, intent);
+    const isOffline = this.#listener.status === "offline";
+    const { clientSeq, saved } = this.#state.addLocalEdit(edit, { ...intent, isOffline });
     this.#lastEditSeq = this.#state.seq;
     this.typing.handleLocalEdit(edit, intent.isTyped ? intent.seenSeq : null, nowMillis);
     this.#conflicts.recordOwnChanges(conflicts, clientSeq);

@@ -6,6 +6,8 @@ export const MAX_LIST_SIZE = 65_536;
 const HAS_OUTLINE = 1;
 const HAS_REFERENCES = 2;
 const IS_OPAQUE = 4;
+const IS_OFFLINE = 64;
+const IS_UNDO = 128;
 
 /** Consecutive characters: from `index` of version `seq` if `clientSeq` is 0, and otherwise of that edit's inserted text. */
 export interface Address {
@@ -51,14 +53,24 @@ export interface Declaration {
   readonly outline?: Uint8Array;
   /** Whether sources were omitted. */
   readonly isOpaque?: boolean;
+  /** Whether a part of the edit was made without a connection. */
+  readonly isOffline?: boolean;
+  /** Whether a part of the edit is an undo or a redo. */
+  readonly isUndo?: boolean;
   /** Absent if it would name nothing. */
   readonly references?: References;
 }
 
 export function encodeDeclaration(declaration: Declaration): Uint8Array {
-  const { screenSeq, seenSeq, outline, isOpaque, references } = declaration;
+  const { screenSeq, seenSeq, outline, isOpaque, isOffline, isUndo, references } = declaration;
   const writer = new ByteWriter()
-    .writeByte((outline ? HAS_OUTLINE : 0) | (references ? HAS_REFERENCES : 0) | (isOpaque ? IS_OPAQUE : 0))
+    .writeByte(
+      (outline ? HAS_OUTLINE : 0) |
+        (references ? HAS_REFERENCES : 0) |
+        (isOpaque ? IS_OPAQUE : 0) |
+        (isOffline ? IS_OFFLINE : 0) |
+        (isUndo ? IS_UNDO : 0),
+    )
     .writeVarint(seenSeq)
     .writeVarint(screenSeq - seenSeq);
   if (outline) writer.writeBytes(outline);

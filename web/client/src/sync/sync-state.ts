@@ -38,6 +38,8 @@ export interface EditIntent {
   readonly screen?: { readonly seq: number; readonly edit: Edit };
   /** False for an undo, a redo, a choice or a repair, which is never a continuation. */
   readonly isTyped: boolean;
+  readonly isOffline?: boolean;
+  readonly isUndo?: boolean;
   readonly startsEntry?: boolean;
   /** Makes the edit a continuation, although it follows no typing. */
   readonly insertsFirst?: boolean;
@@ -146,7 +148,7 @@ export class SyncState {
 
   /** Queues `edit`, or composes it into the last pending edit. */
   addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
-    const { seenSeq, screen, isTyped } = intent;
+    const { seenSeq, screen, isTyped, isOffline, isUndo } = intent;
     const isContinuation = this.#isContinuation(edit, intent);
     const isOpaque = this.#isQueueLong;
     let pendingEdit = this.#findCompositionTarget(edit, intent);
@@ -156,6 +158,8 @@ export class SyncState {
       const declaration = declareEdit(screen?.edit ?? edit, screen?.seq ?? this.seq, seenSeq, {
         references,
         isOpaque,
+        isOffline,
+        isUndo,
       });
       pendingEdit = this.appendPendingEdit(edit, isContinuation, declaration);
       pendingEdit.isTyped = isTyped;
@@ -165,7 +169,11 @@ export class SyncState {
       if (pendingEdit.edit.insertedLength === 0) pendingEdit.isContinuation = isContinuation;
       pendingEdit.edit = pendingEdit.edit.compose(edit);
       const lowestSeenSeq = Math.min(previous.seenSeq, seenSeq);
-      const flags = { isOpaque: isOpaque || previous.isOpaque };
+      const flags = {
+        isOpaque: isOpaque || previous.isOpaque,
+        isOffline: previous.isOffline === true || isOffline,
+        isUndo: previous.isUndo === true || isUndo,
+      };
       pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, lowestSeenSeq, flags);
       pendingEdit.isComposed = true;
       pendingEdit.isTyped &&= isTyped;
@@ -209,6 +217,7 @@ export class SyncState {
     for (const pendingEdit of this.pendingEdits) {
       pendingEdit.declaration = declareEdit(pendingEdit.edit, this.seq, pendingEdit.declaration!.seenSeq, {
         isOpaque: true,
+        isOffline: pendingEdit.declaration!.isOffline,
       });
     }
     this.pendingEdits.unshift(firstPart);

@@ -97,7 +97,7 @@ it.for([false, true])("an offline edit has the outline of its screen, with isRec
     alice.reconnect();
   }
   await expectDeclarations(cluster, [
-    { screenSeq: 1, seenSeq: 1, outline: encodeOutline(insertAt(4, "500").delete(3)) },
+    { screenSeq: 1, seenSeq: 1, isOffline: true, outline: encodeOutline(insertAt(4, "500").delete(3)) },
   ]);
   expect(cluster.submissions.filter(({ originals }) => originals)).toEqual([]);
 });
@@ -137,8 +137,8 @@ it("an undo declares its step's seenSeq, its sources and what another user has d
   await expectDeclarations(
     cluster,
     [
-      { screenSeq: 3, seenSeq: 1, references: undo },
-      { screenSeq: 3, seenSeq: 1, references: { sources: [source(createAddress(3, 7, 2))] } },
+      { screenSeq: 3, seenSeq: 1, isUndo: true, references: undo },
+      { screenSeq: 3, seenSeq: 1, isUndo: true, references: { sources: [source(createAddress(3, 7, 2))] } },
     ],
     2,
   );
@@ -153,7 +153,7 @@ it("an undo without effect is sent if another user has deleted the text that it 
   expect([alice.undo(), alice.getPendingEdits(), alice.status]).toEqual([new Delta(), [], "saving"]);
   await expectDeclarations(
     cluster,
-    [{ screenSeq: 3, seenSeq: 1, references: { lostFormats: [createAddress(2, 4, 3)] } }],
+    [{ screenSeq: 3, seenSeq: 1, isUndo: true, references: { lostFormats: [createAddress(2, 4, 3)] } }],
     2,
   );
 });
@@ -297,5 +297,5 @@ it("declared edits wait for a gateway that knows feature level 5", async () => {
   await advanceTime(SETTLE_MILLIS);
   expect([alice.status, cluster.submissions]).toEqual(["offline", []]);
   cluster.featureLevel = 5;
-  await expectDeclarations(cluster, [{ screenSeq: 1, seenSeq: 1 }]);
+  await expectDeclarations(cluster, [{ screenSeq: 1, seenSeq: 1, isOffline: true }]);
 });

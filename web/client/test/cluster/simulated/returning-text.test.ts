@@ -94,11 +94,62 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
     ],
     "valid",
   ],
+  [
+    "two words of one undo, between which another user has deleted everything",
+    ["alice [is|was] [valid|void]", "bob cut [was ]", "bob paste []End", "alice undo"],
+    "isvalid",
+  ],
+  [
+    "a merged word that the undo of an insert brings back",
+    [...listMergeSteps(["alice [250|300]"], "bob [250|500]"), "carol [|1]500300", "bob keep", "carol undo"],
+    "500300",
+  ],
+  [
+    "a merged word that the undo of a joined line brings back",
+    [...listMergeSteps(["alice [|un]End"], "bob End[|ed]"), "carol days.[\n|]", "carol undo"],
+    "unEnded",
+  ],
+  [
+    "a word that the undo of a joined line splits off, after another user has typed a space in it",
+    ["alice Terms[\n|]", "bob cut [valid ]", "bob paste Te[]rms", "alice undo"],
+    "rms",
+  ],
+  [
+    "a word that an undo leaves, after another user has split it and deleted the first part",
+    ["alice valid[|s]", "bob val[|\n]ids", "bob [It is val\n|]", "alice undo"],
+    "id",
+  ],
+  [
+    "a wording whose text another user has pasted since it was offered",
+    [
+      ...listMergeSteps(["alice cut [valid]"], "bob [|in]valid"),
+      ["bob disconnect", "bob choose invalid", "alice paste End[]"],
+      "bob reconnect",
+    ],
+    "invalid",
+  ],
+  [
+    "a pasted word that another user has concurrently chosen",
+    [
+      ...listMergeSteps(["alice cut [valid]"], "bob [|in]valid"),
+      ...listMergeSteps(["alice paste End[]"], "bob choose invalid"),
+    ],
+    "Endvalid",
+  ],
   ["no undo before a line that another user has added", ["alice Terms[|!]", "bob ![|\nNew]", "alice undo"], null],
 ])("marks %s", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);
   await scenario.runSteps(...steps);
   await scenario.expectMark(passage);
+});
+
+it("withholds a stored wording once its text is pasted elsewhere", async () => {
+  const scenario = await Scenario.open(TEXT);
+  const listWordings = () => scenario.bob.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));
+  await scenario.runSteps(...listMergeSteps(["alice cut [250]"], "bob [|1]250"), "alice failover");
+  expect(listWordings().join()).toContain("1250");
+  await scenario.runSteps("alice paste End[]");
+  expect(listWordings().join()).not.toContain("1250");
 });
 
 it("marks the undo of a format that another user has removed too", async () => {

@@ -59,6 +59,15 @@ describe.for(INTERVALS_MILLIS)("two typists at one index, every %i and %i ms", (
   });
 });
 
+it("marks the space between a typist's word and a key that was typed during a short disconnection", async () => {
+  const scenario = await Scenario.open("Pay 25 now\n");
+  scenario.alice.disconnect();
+  applyChange(scenario.alice, "25[|0]");
+  await scenario.cluster.waitFor(scenario.typeKeys("bob", 7, "USD "));
+  await scenario.runSteps("alice reconnect");
+  await scenario.expectMark("USD");
+});
+
 async function typeWithDeadKeys(aliceMillis: number, bobMillis: number): Promise<void> {
   const scenario = await Scenario.open("Terms: .\n", { latencyMillis: 120 });
   void scenario.typeKeys("alice", 7, expandKeys("le délai prévu "), aliceMillis);

@@ -8,6 +8,10 @@ import type { Schedule } from "./schedule.js";
 import type { SimulatedLink } from "./simulated-cluster.js";
 
 const REACTION_MILLIS = 1000;
+/** The precision with which the SDK records when an entry was displayed. */
+const RESOLUTION_MILLIS = 50;
+/** An edit at the end of the previous one continues its run within this time. */
+const RUN_PAUSE_MILLIS = 2000;
 
 /** What an undo or a redo should do, as its user expects it. */
 interface ExpectedStep {
@@ -44,6 +48,7 @@ export class RandomUser {
   /** The entry that deleted the letter before the caret. */
   #lostNeighborSeq = 0;
   #runSeenSeq = 0;
+  #lastEdit = { timeMillis: -Infinity, minSeenSeq: 0, endIndex: 0 };
   #openStep: ExpectedStep | null = null;
   #text = "";
   /** The last that each conflict has offered. */
@@ -74,6 +79,7 @@ export class RandomUser {
       );
       for (const letter of listInsertedText(delta)) if (!remaining.includes(letter)) this.#arrivalSeqs.set(letter, seq);
       this.#displays.push({ timeMillis: cluster.nowMillis, seq });
+      this.#lastEdit.endIndex = delta.transformPosition(this.#lastEdit.endIndex, true);
       const index = delta.transformPosition(this.caretIndex, true);
       const neighbor = this.#text[this.caretIndex - 1];
       this.#text = document.getText();
@@ -136,9 +142,18 @@ export class RandomUser {
     const { seenSeq = this.#getSeenSeq() } = context;
     if (options.undo === "step") this.#openStep = null;
     if (delta.invert(content).ops.length === 0) return;
+    if (this.#replacesOwnKeys(content, delta))
+      context = { isOnlineKey: this.document.status !== "offline", ...context };
+    const minSeenSeq = this.#followRun(delta);
     void this.document.submit(delta, this.#openStep === null ? { ...options, undo: "step" } : options);
     this.#recordStep(content, delta, seenSeq, context.isOnlineKey);
-    await this.#recordAction(content, delta, { ...context, seenSeq, dismissed: this.#findWording(conflicts, delta) });
+    await this.#recordAction(content, delta, {
+      ...context,
+      seenSeq,
+      minSeenSeq,
+      runLetters: this.#openStep!.letters,
+      dismissed: this.#findWording(conflicts, delta),
+    });
   }
 
   async cutRange({ start, end }: Range): Promise<void> {
@@ -210,13 +225,13 @@ export class RandomUser {
     const wordingIndex = schedule.random.drawInteger(wordings.length + 1);
     const [content, wording] = [document.getContents(), wordings[wordingIndex]];
     const delta = document.resolveConflict(id, wording && wordingIndex);
-    const seenSeq = this.#getSeenSeq();
+    // The user has read the passage, however recent it is. That holds for a redo too.
+    const seenSeq = document.seq;
     this.#openStep = null;
     if (delta !== null) this.#recordStep(content, delta, seenSeq);
     this.caretIndex = 0;
     const dismissed = { start, end: start + (wording?.text ?? text).length };
-    // The user has read the passage, however recent it is.
-    await this.#recordAction(content, delta ?? new Delta(), { seenSeq: document.seq, dismissed });
+    await this.#recordAction(content, delta ?? new Delta(), { seenSeq, dismissed });
   }
 
   async restoreVersion(): Promise<void> {
@@ -242,8 +257,34 @@ export class RandomUser {
     return undefined;
   }
 
-  #getSeenSeq(): number {
-    const limitMillis = this.schedule.cluster.nowMillis - REACTION_MILLIS;
+  /** Backspaces and keys that are composed before they are sent give the same entry and declaration, as an input method does. */
+  #replacesOwnKeys(content: Delta, delta: Delta): boolean {
+    const step = this.#stacks.undo.at(-1);
+    const deleted = Array.from(listInsertedText(delta.invert(content)));
+    return (
+      this.schedule.cluster.nowMillis - this.#lastEdit.timeMillis <= RUN_PAUSE_MILLIS &&
+      delta.ops.filter((op) => op.delete).length === 1 &&
+      deleted.length > 0 &&
+      deleted.every((letter) => step?.isOnlineKey && step.letters.includes(letter))
+    );
+  }
+
+  /** Returns the lowest `seenSeq` that the run of `delta` may have. */
+  #followRun(delta: Delta): number {
+    const { nowMillis } = this.schedule.cluster;
+    const { timeMillis, minSeenSeq, endIndex } = this.#lastEdit;
+    const index = Number(delta.ops[0]?.retain ?? 0);
+    const deletedLength = delta.ops.find((op) => op.delete)?.delete ?? 0;
+    const insertedLength = delta.changeLength() + deletedLength;
+    const continuesRun =
+      nowMillis - timeMillis <= RUN_PAUSE_MILLIS && index <= endIndex && endIndex <= index + deletedLength;
+    const seenSeq = continuesRun ? minSeenSeq : this.#getSeenSeq(REACTION_MILLIS + RESOLUTION_MILLIS);
+    this.#lastEdit = { timeMillis: nowMillis, minSeenSeq: seenSeq, endIndex: index + insertedLength };
+    return seenSeq;
+  }
+
+  #getSeenSeq(delayMillis = REACTION_MILLIS): number {
+    const limitMillis = this.schedule.cluster.nowMillis - delayMillis;
     // Own entries between two changes make no difference.
     const unseen = this.#displays.find(({ timeMillis }) => timeMillis > limitMillis);
     return unseen === undefined ? this.document.seq : unseen.seq - 1;

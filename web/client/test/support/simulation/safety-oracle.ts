@@ -47,6 +47,10 @@ export interface ActionContext {
   /** The fragments that the returning letters formed when they were deleted. */
   readonly oldFragments?: Fragments;
   readonly isOnlineKey?: boolean;
+  /** For a key, the lowest `seenSeq` that its run may have. */
+  readonly minSeenSeq?: number;
+  /** For a key, the letters that its run has typed. */
+  readonly runLetters?: string;
   /** Whether the user cannot know what the edit gives, and so writes nothing. */
   readonly isBlind?: boolean;
   /** What an undo should have deleted, but could not. */
@@ -116,12 +120,18 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
   }
   if (isOnlineKey && !context.isBlind) {
     // A typist writes its own word, whatever another one has just put beside it.
-    const { arrivalSeqs = [] } = context;
-    const listSeenFragments = (text: string, seqs: readonly number[]) =>
-      listFragments(text.replace(/[^\n]/g, (character, index: number) => (seqs[index]! > seenSeq ? "" : character)));
-    const seenBefore = listSeenFragments(before.text, arrivalSeqs);
-    const seenAfter = listSeenFragments(after.text, applyToValues(arrivalSeqs, delta, 0));
-    writtenKeys.push(...[...seenAfter.keys()].filter((key) => !seenBefore.has(key)));
+    const { arrivalSeqs = [], minSeenSeq = seenSeq, runLetters = "" } = context;
+    const ownWords = after.text
+      .split(/\s/)
+      .filter((word) => Array.from(word).every((letter) => runLetters.includes(letter)));
+    writtenKeys.push(...ownWords.map((word) => `word:${word}`));
+    for (let seq = Math.min(minSeenSeq, seenSeq); seq <= seenSeq; seq++) {
+      const listSeenFragments = (text: string, seqs: readonly number[]) =>
+        listFragments(text.replace(/[^\n]/g, (character, index: number) => (seqs[index]! > seq ? "" : character)));
+      const seenBefore = listSeenFragments(before.text, arrivalSeqs);
+      const seenAfter = listSeenFragments(after.text, applyToValues(arrivalSeqs, delta, 0));
+      writtenKeys.push(...[...seenAfter.keys()].filter((key) => !seenBefore.has(key)));
+    }
   }
   return {
     seenSeq,

@@ -19,6 +19,8 @@ record Action(
         long readableSeq,
         long firstReadableSeq,
         boolean isOpaque,
+        boolean isOffline,
+        boolean isUndo,
         boolean isContinuation,
         List<Change> changes,
         IdList removed,

@@ -145,7 +145,10 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
     }
 
     private static void writeWordings(ByteWriter writer, StoredWordings stored) {
-        writer.writeVarint(stored.length()).writeInt32(stored.checksum()).writeBoolean(stored.isExact());
+        writer.writeVarint(stored.seq())
+                .writeVarint(stored.length())
+                .writeInt32(stored.checksum())
+                .writeBoolean(stored.isExact());
         writer.writeList(stored.hunkKeys(), ByteWriter::writeVarint);
         writer.writeList(
                 stored.wordings(),
@@ -156,6 +159,7 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
 
     private static StoredWordings readWordings(ByteReader reader) {
         return new StoredWordings(
+                reader.readVarint(),
                 reader.readVarint32(),
                 reader.readInt32(),
                 reader.readBoolean(),

@@ -9,7 +9,8 @@ import java.util.function.LongConsumer;
 
 /**
  * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class disputes it if another
- * client concurrently deletes such characters, and disputes those characters if they return while another client deletes the wording.
+ * client concurrently deletes such characters, or if they have returned since it was offered. It disputes those characters if they
+ * return concurrently with the choice, or with a deletion of the wording.
  */
 final class ChosenText {
     private final Window window;
@@ -21,10 +22,14 @@ final class ChosenText {
     /** The last hunk that has deleted text before a character, after another entry had. */
     private final IdMap<Hunk> repeatedDeletions;
 
+    /** The last hunk that has brought back text which was deleted before a character. */
+    private final IdMap<Hunk> returns;
+
     ChosenText(Window window, Disputes disputes) {
         this.window = window;
         this.disputes = disputes;
         choices = new IdMap<>(window.work);
+        returns = new IdMap<>(window.work);
         repeatedDeletions = new IdMap<>(window.work);
     }
 
@@ -32,9 +37,7 @@ final class ChosenText {
     void addHunk(Hunk hunk, boolean isChecked) {
         Edit edit = hunk.getEdit();
         if (hunk.hasReturned()) {
-            if (isChecked && choices.getRunCount() > 0) {
-                checkReturn(hunk);
-            }
+            addReturn(hunk, isChecked);
         } else if (edit.conflictId != Edit.NO_CHOICE && !hunk.inserted.isEmpty()) {
             addChoice(hunk, isChecked);
         }
@@ -46,12 +49,34 @@ final class ChosenText {
         }
     }
 
+    /** Returns whether text that was deleted in {@code [start, end]} of the head has returned outside it after version {@code seq}. */
+    boolean hasMovedText(int start, int end, long seq) {
+        if (returns.getRunCount() == 0) {
+            return false;
+        }
+        IdList passage = window.getHead().slice(start, end + 1);
+        boolean[] hasMoved = {false};
+        returns.visitRuns(
+                passage,
+                (startId, endId, paste) -> hasMoved[0] |= paste != null
+                        && paste.getEdit().seq > seq
+                        && !window.selectPresent(paste.inserted)
+                                .subtract(passage)
+                                .isEmpty());
+        return hasMoved[0];
+    }
+
     private void addChoice(Hunk choice, boolean isChecked) {
         IdList successors = choice.removed.concat(IdList.fromRun(choice.screenEnds.getLastId(), 1));
         choices.updateRuns(successors, (startId, endId, old) -> choice);
         repeatedDeletions.visitRuns(isChecked ? successors : IdList.EMPTY, (startId, endId, deletion) -> {
             if (deletion != null && hasMissed(choice, deletion.getEdit())) {
                 addDispute(choice.inserted, choice, deletion);
+            }
+        });
+        returns.visitRuns(isChecked ? successors : IdList.EMPTY, (startId, endId, paste) -> {
+            if (paste != null && paste.getEdit().seq > choice.getEdit().marksSeq) {
+                addDispute(choice.inserted, choice, paste);
             }
         });
     }
@@ -73,14 +98,18 @@ final class ChosenText {
         });
     }
 
-    private void checkReturn(Hunk hunk) {
+    private void addReturn(Hunk hunk, boolean isChecked) {
         Set<Long> visitedIds = new HashSet<>();
         Set<Hunk> laterChoices = new HashSet<>();
         window.removals.visitRuns(hunk.inserted, (startId, endId, removal) -> {
             if (removal != null) {
                 visitSuccessors(removal, visitedIds, id -> {
-                    Hunk choice = choices.get(id);
+                    returns.updateRuns(IdList.fromRun(id, 1), (start, end, old) -> hunk);
+                    Hunk choice = isChecked ? choices.get(id) : null;
                     if (choice != null && choice.getEdit().seq > removal.seq() && laterChoices.add(choice)) {
+                        if (hasMissed(hunk, choice.getEdit())) {
+                            addDispute(hunk.inserted, choice, hunk);
+                        }
                         checkDeletedWording(hunk, choice);
                     }
                 });
@@ -113,7 +142,7 @@ final class ChosenText {
         return other.client != hunk.getEdit().client && other.seq > hunk.action.seenSeq();
     }
 
-    private void addDispute(IdList ids, Hunk choice, Hunk deletion) {
-        disputes.addDispute(ids, LOST_CHANGE, false, List.of(choice.toParty(), deletion.toParty()));
+    private void addDispute(IdList ids, Hunk choice, Hunk rival) {
+        disputes.addDispute(ids, LOST_CHANGE, false, List.of(choice.toParty(), rival.toParty()));
     }
 }

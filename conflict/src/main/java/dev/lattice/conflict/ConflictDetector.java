@@ -61,7 +61,7 @@ public final class ConflictDetector {
         coveredSeq = seq;
         checker = new EditChecker(new Window(seq, log.readContent(seq), work), 0);
         checker.forgottenSeq = checkpoint.forgottenSeq();
-        store = new DisputeStore(checker.window, checker.disputes, checkpoint);
+        store = new DisputeStore(checker, checkpoint);
     }
 
     /** Returns a detector at version {@code seq}, in which nothing is disputed. */
@@ -203,7 +203,7 @@ public final class ConflictDetector {
         }
         replay.forgottenSeq = checkpoint.forgottenSeq();
         checker = replay;
-        store = new DisputeStore(replay.window, replay.disputes, checkpoint);
+        store = new DisputeStore(replay, checkpoint);
         replayedHeapBytes = replay.estimateHeapBytes();
         coveredSeq = baseSeq;
     }

@@ -37,6 +37,8 @@ final class Dismissals {
             redoChoice(action);
         }
         List<Passage> passages = null;
+        IdList unaccepted =
+                dismissals.isEmpty() ? IdList.EMPTY : action.removed().concat(listSplitWords(declared));
         long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
         for (Dismissal dismissal : dismissals) {
             if (window.work.getUnitCount() > maxUnitCount) {
@@ -60,13 +62,22 @@ final class Dismissals {
             }
             long marksSeq = Math.min(dismissal.marksSeq(), window.getHeadSeq() - 1);
             window.work.addUnits(ids.getRunCount());
-            disputes.removeDisputes(ids.subtract(action.removed()), marksSeq, dispute -> dispute.seq() <= marksSeq);
+            disputes.removeDisputes(ids.subtract(unaccepted), marksSeq, dispute -> dispute.seq() <= marksSeq);
             if (dismissals.size() == 1) {
                 action.edit().dismissed = declared.screen()
                         .slice(range.index(), range.index() + range.length())
                         .subtract(action.removed());
             }
         }
+    }
+
+    /** Returns the text that the action joins on its screen, and that another user's line break keeps apart in the log. */
+    private static IdList listSplitWords(DeclaredAction declared) {
+        var words = new IdList.Builder();
+        declared.hunks().stream()
+                .filter(hunk -> !hunk.newlines.isEmpty())
+                .forEach(hunk -> words.addAll(hunk.neighbors));
+        return words.build();
     }
 
     /** An edit that exactly reverts its client's undo of a choice is that choice again, even if the client has no wordings. */
@@ -132,7 +143,7 @@ final class Dismissals {
         }
         RestoreClientId.parseClientId(action.edit().client.clientId()).ifPresent(restore -> {
             disputes.removeDisputes(
-                    window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE),
+                    window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE).subtract(listSplitWords(declared)),
                     window.getHeadSeq(),
                     dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq());
             declared.hunks().forEach(hunk -> reopenPassage(hunk.inserted, restore.seq()));

@@ -7,6 +7,8 @@ import dev.lattice.conflict.Passages.DisputedRun;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Conflict;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +27,16 @@ final class DisputeStore {
 
     private final Window window;
     private final Disputes disputes;
+    private final ChosenText chosenText;
     private final DisputeLocator locator;
     private final Wordings wordingReader;
     private final Map<Long, StoredWordings> storedWordings;
 
     /** Those of the last checkpoint and of later marks: the open conflicts, and then the ended ones from the latest. */
     private Map<Long, StoredWordings> checkpointWordings;
+
+    /** Those that no later checkpoint may have, because its window would not show why. */
+    private final Set<StoredWordings> withheldWordings = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** The runs whose address precedes the window. */
     private final List<Run> oldRuns = new ArrayList<>();
@@ -43,10 +49,11 @@ final class DisputeStore {
     private long listedSeq;
     private long listedRevision;
 
-    /** The head of {@code window} must be the version of {@code checkpoint}, or a later one if that has no present run. */
-    DisputeStore(Window window, Disputes disputes, Checkpoint checkpoint) {
-        this.window = window;
-        this.disputes = disputes;
+    /** The head of {@code checker} must be the version of {@code checkpoint}, or a later one if that has no present run. */
+    DisputeStore(EditChecker checker, Checkpoint checkpoint) {
+        window = checker.window;
+        disputes = checker.disputes;
+        chosenText = checker.chosenText;
         locator = new DisputeLocator(window, disputes);
         wordingReader = new Wordings(window, disputes);
         storedWordings = new LinkedHashMap<>(checkpoint.wordings());
@@ -139,7 +146,7 @@ final class DisputeStore {
 
     private @Nullable StoredWordings findStoredWordings(Passage passage) {
         StoredWordings stored = storedWordings.get(passage.id());
-        if (stored != null && stored.matchesPassage(window.content, passage.start(), passage.end())) {
+        if (stored != null && isValid(stored, passage)) {
             return stored;
         }
         if (passage.parties().stream().allMatch(party -> party.seenSeq() >= window.baseSeq)) {
@@ -150,11 +157,22 @@ final class DisputeStore {
             stored = entry.getValue();
             if (stored.length() == passage.end() - passage.start()
                     && isSameConflict(passage, entry.getKey(), stored)
-                    && stored.matchesPassage(window.content, passage.start(), passage.end())) {
+                    && isValid(stored, passage)) {
                 return stored;
             }
         }
         return null;
+    }
+
+    /** A wording may hold text that was cut from the passage, and must not repeat it once that is pasted. */
+    private boolean isValid(StoredWordings stored, Passage passage) {
+        if (!stored.matchesPassage(window.content, passage.start(), passage.end())) {
+            return false;
+        }
+        if (chosenText.hasMovedText(passage.start(), passage.end(), stored.seq())) {
+            withheldWordings.add(stored);
+        }
+        return !withheldWordings.contains(stored);
     }
 
     /** Returns whether {@code passage} has a hunk of the conflict with that ID, or a label of the mark with that ID. */
@@ -186,7 +204,8 @@ final class DisputeStore {
                     .map(wording -> new Wording(wording.user(), wording.content(), Set.copyOf(readers)))
                     .toList();
             storedWordings.put(
-                    mark.id(), StoredWordings.create(content, mark.start(), mark.end(), true, List.of(), wordings));
+                    mark.id(),
+                    StoredWordings.create(mark.seq(), content, mark.start(), mark.end(), true, List.of(), wordings));
         }
     }
 
@@ -303,7 +322,13 @@ final class DisputeStore {
             StoredWordings stored = findStoredWordings(passage);
             if (stored == null && !offered.isEmpty()) {
                 stored = StoredWordings.create(
-                        window.content, passage.start(), passage.end(), false, passage.parties(), offered);
+                        window.getHeadSeq(),
+                        window.content,
+                        passage.start(),
+                        passage.end(),
+                        false,
+                        passage.parties(),
+                        offered);
             }
             if (stored != null) {
                 wordings.put(passage.id(), stored);
@@ -314,6 +339,7 @@ final class DisputeStore {
         for (Map<Long, StoredWordings> earlier : List.of(checkpointWordings, storedWordings)) {
             for (Map.Entry<Long, StoredWordings> entry : earlier.entrySet()) {
                 if (!wordings.containsKey(entry.getKey())
+                        && !withheldWordings.contains(entry.getValue())
                         && wordings.size() < maxCount
                         && (byteCount += countBytes(entry.getValue())) <= MAX_WORDING_BYTES) {
                     wordings.put(entry.getKey(), entry.getValue());

@@ -77,6 +77,9 @@ final class Edit {
     /** The conflict in which it may choose a wording, or 0 for any. */
     long conflictId = NO_CHOICE;
 
+    /** The version in which its author read that conflict. */
+    long marksSeq = Long.MAX_VALUE;
+
     /** What its dismissals accept. */
     IdList dismissed = IdList.EMPTY;
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The unwritten words and triples that were rewritten or accepted, with their passages. Text returns as its source version had it, and its author does not
@@ -38,29 +39,59 @@ final class EndedFaults {
                         dispute.parties()));
     }
 
-    /** Disputes the text that the head entry, {@code edit}, brings back from {@code sources}, and the characters beside it. */
+    /** Disputes the text that the head entry, {@code edit}, brings back from {@code sources} or by an undo, and the characters beside it. */
     void restoreFaults(Edit edit, List<Source> sources, Disputes disputes) {
-        if (sources.isEmpty() || runs.getRunCount() == 0) {
+        boolean isUndo = edit.action != null && edit.action.isUndo();
+        if (runs.getRunCount() == 0 || (sources.isEmpty() && !isUndo)) {
             return;
         }
         LongSummaryStatistics sourceSeqs =
                 sources.stream().mapToLong(source -> source.address().seq()).summaryStatistics();
         for (Hunk hunk : edit.getHunks()) {
-            Map<IdList, Dispute> restored = new LinkedHashMap<>();
-            runs.visitRuns(
-                    hunk.hasReturned() ? hunk.inserted.concat(hunk.ends) : IdList.EMPTY, (startId, endId, ended) -> {
-                        if (ended != null
-                                && ended.firstSeq() <= sourceSeqs.getMax()
+            if (hunk.hasReturned()) {
+                Removal removal = window.removals.get(hunk.inserted.getFirstId());
+                long removalSeq = removal == null ? 0 : removal.seq();
+                restoreFaults(
+                        hunk.inserted.concat(hunk.ends),
+                        ended -> ended.firstSeq() <= sourceSeqs.getMax()
                                 && sourceSeqs.getMin() < ended.seq()
-                                && !wasPending(ended.seq(), edit, sourceSeqs.getMin())) {
-                            restored.put(IdList.fromRun(startId, (int) (endId - startId)), ended);
-                        }
-                    });
-            if (restored.values().stream().anyMatch(ended -> ended.faults() != Dispute.NO_FAULT)) {
-                restored.forEach(
-                        (ids, ended) -> disputes.addDispute(ids, ended.faults(), ended.isSeparator(), ended.parties()));
+                                && (ended.seq() == removalSeq || !wasPending(ended.seq(), edit, sourceSeqs.getMin())),
+                        disputes);
+            } else if (isUndo) {
+                long seq = findUndoneSeq(hunk);
+                restoreFaults(
+                        seq == 0 ? IdList.EMPTY : hunk.ends.concat(hunk.wordParts.subtract(hunk.ends)),
+                        ended -> ended.firstSeq() < seq && seq <= ended.seq(),
+                        disputes);
             }
         }
+    }
+
+    private void restoreFaults(IdList ids, Predicate<Dispute> isRestored, Disputes disputes) {
+        Map<IdList, Dispute> restored = new LinkedHashMap<>();
+        runs.visitRuns(ids, (startId, endId, ended) -> {
+            if (ended != null && isRestored.test(ended)) {
+                restored.put(IdList.fromRun(startId, (int) (endId - startId)), ended);
+            }
+        });
+        if (restored.values().stream().anyMatch(ended -> ended.faults() != Dispute.NO_FAULT)) {
+            restored.forEach(
+                    (run, ended) -> disputes.addDispute(run, ended.faults(), ended.isSeparator(), ended.parties()));
+        }
+    }
+
+    /** Returns the first entry that inserted what {@code hunk} deletes, if all are of its client and follow its {@code seenSeq}, and otherwise 0. */
+    private long findUndoneSeq(Hunk hunk) {
+        long[] firstSeq = {hunk.removed.isEmpty() ? 0 : Long.MAX_VALUE};
+        window.removals.visitRuns(hunk.removed, (startId, endId, removal) -> {
+            Edit insertion = removal == null ? null : removal.earlierReturnEdit();
+            insertion = insertion == null ? window.findEdit(Window.getOriginSeq(startId)) : insertion;
+            boolean isUndone = insertion != null
+                    && insertion.client == hunk.getEdit().client
+                    && insertion.seq > hunk.action.seenSeq();
+            firstSeq[0] = insertion != null && isUndone ? Math.min(firstSeq[0], insertion.seq) : 0;
+        });
+        return firstSeq[0];
     }
 
     /** Returns whether the client of {@code edit} had made entry {@code seq} by the time that it displayed version {@code screenSeq}. */

@@ -7,17 +7,25 @@ import java.util.List;
 /**
  * The wordings of a conflict whose screens are gone. They last while its passage has this length and checksum.
  *
+ * @param seq the version in which they were read
  * @param isExact whether the passage is neither widened nor joined, as for a mark of an earlier release
  * @param hunkKeys those of its parties. They name the conflict when an undo has opened it again under another ID
  */
-record StoredWordings(int length, int checksum, boolean isExact, List<Long> hunkKeys, List<Wording> wordings) {
+record StoredWordings(
+        long seq, int length, int checksum, boolean isExact, List<Long> hunkKeys, List<Wording> wordings) {
     static StoredWordings create(
-            Document content, int start, int end, boolean isExact, List<Party> parties, List<Wording> wordings) {
+            long seq,
+            Document content,
+            int start,
+            int end,
+            boolean isExact,
+            List<Party> parties,
+            List<Wording> wordings) {
         List<Long> hunkKeys = parties.stream()
                 .filter(party -> party.editSeq() > 0)
                 .map(Party::getHunkKey)
                 .toList();
-        return new StoredWordings(end - start, computeChecksum(content, start, end), isExact, hunkKeys, wordings);
+        return new StoredWordings(seq, end - start, computeChecksum(content, start, end), isExact, hunkKeys, wordings);
     }
 
     boolean matchesPassage(Document content, int start, int end) {

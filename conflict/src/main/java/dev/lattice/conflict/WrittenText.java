@@ -135,9 +135,14 @@ final class WrittenText {
 
         boolean mayBeComposed = hunk.action.changes().size() > 1 && !hunk.hasReturned();
         var changedWords = new IdList.Builder().addAll(misread);
-        for (Collision collision : mayBeComposed ? found.collisions() : List.<Collision>of()) {
-            if (collision.rival().getEdit().seq <= hunk.action.screenSeq()) {
-                changedWords.addAll(collision.rival().wordParts);
+        for (Collision collision : mayBeComposed || hunk.action.isUndo() ? found.collisions() : List.<Collision>of()) {
+            Hunk rival = collision.rival();
+            // An insert may have split the word of an undo, although it is no longer on the screen.
+            if (rival.getEdit().seq <= hunk.action.screenSeq()
+                    && (mayBeComposed
+                            || (!rival.inserted.isEmpty()
+                                    && window.selectPresent(rival.inserted).isEmpty()))) {
+                changedWords.addAll(rival.wordParts);
             }
         }
         return changedWords.build();
@@ -180,7 +185,7 @@ final class WrittenText {
                 && hunk.getEdit().isTyping
                 && !hunk.hasLostNeighbor
                 && hasOnlyOrigins(fragment, origin -> origin != null && origin.isTyping && isOwnAndRecent(origin))
-                && listScreenHashes(false).contains(fragment.hash());
+                && listScreenHashes(null).contains(fragment.hash());
     }
 
     /** Keys give a space no such fault, so this one has another cause, such as a new line before it. */
@@ -233,8 +238,11 @@ final class WrittenText {
         return kept.build();
     }
 
-    /** Returns whether the author of {@code action} has just received keys from the caret of {@code key}, or is about to. */
+    /** Returns whether both were made online, and the author of {@code action} has just received keys from the caret of {@code key}, or is about to. */
     private static boolean isOnline(Action action, Edit key) {
+        if (action.isOffline() || (key.action != null && key.action.isOffline())) {
+            return false;
+        }
         return (key.firstKeySeq <= action.screenSeq() && action.seenSeq() < action.screenSeq())
                 || action.edit().timeMillis - key.timeMillis <= MAX_DISPLAY_DELAY_MILLIS;
     }
@@ -282,15 +290,48 @@ final class WrittenText {
     private boolean dependsOnUnseenText(Fragment fragment) {
         boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 ? fragment.ids().getLength() < 3 && (!hunk.getEdit().isTyping || hunk.inserted.isEmpty())
-                : !hunk.hasReturned()
+                : !(hunk.hasReturned() && fragment.ids().overlaps(hunk.inserted))
                         && (!hunk.getEdit().isTyping
                                 || (hunk.inserted.isEmpty()
                                         && hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin))));
         if (!hasUncheckedEnd || !adjoinsUnseenText(fragment)) {
             return false;
         }
-        seenHashes = seenHashes == null ? listScreenHashes(true) : seenHashes;
+        if (hunk.action.isUndo()
+                && fragment.fault() == Dispute.UNWRITTEN_TRIPLE
+                && hunk.hasReturned()
+                && !wasAtDeletion(fragment)) {
+            return true;
+        }
+        if (seenHashes == null) {
+            Edit edit = hunk.getEdit();
+            seenHashes = listScreenHashes(ids -> window.selectSeen(ids, edit, hunk.action.seenSeq()));
+            // Text that others have cut and pasted since may have been at this position all along.
+            seenHashes.retainAll(listScreenHashes(this::removeUnseenOrigins));
+        }
         return !seenHashes.contains(fragment.hash());
+    }
+
+    /** Returns whether the returning text was in {@code triple} before its deletion. No screen shows what others have deleted beside it since. */
+    private boolean wasAtDeletion(Fragment triple) {
+        long id = triple.marked().getFirstId();
+        Removal removal = hunk.inserted.contains(id) ? window.removals.get(id) : null;
+        return removal == null
+                || new Fragments(window, hunk.action.readableSeq())
+                        .listFragments(window.getVersion(removal.seq() - 1), removal.getIndex(id), false).stream()
+                                .anyMatch(fragment -> fragment.hash() == triple.hash());
+    }
+
+    private IdList removeUnseenOrigins(IdList ids) {
+        var kept = new IdList.Builder();
+        for (int run = 0; run < ids.getRunCount(); run++) {
+            long seq = Window.getOriginSeq(ids.getRunStart(run));
+            Edit origin = seq > hunk.action.seenSeq() ? window.findEdit(seq) : null;
+            if (origin == null || origin.client == hunk.getEdit().client) {
+                kept.addRun(ids.getRunStart(run), ids.getRunEnd(run));
+            }
+        }
+        return kept.build();
     }
 
     private boolean adjoinsUnseenText(Fragment fragment) {
@@ -317,16 +358,15 @@ final class WrittenText {
         return false;
     }
 
-    /** Returns the fragments around the hunk on its screen, which with {@code hidesUnseen} lacks the text that its author has not seen. */
-    private Set<Long> listScreenHashes(boolean hidesUnseen) {
+    /** Returns the fragments around the hunk on its screen, of the characters that {@code filter} keeps. */
+    private Set<Long> listScreenHashes(@Nullable UnaryOperator<IdList> filter) {
         Edit edit = hunk.getEdit();
         Set<Long> hashes = new HashSet<>();
         var reader = new Fragments(window, hunk.action.readableSeq());
         IdRope screen = window.getScreen(edit);
         for (int index : listEnds(hunk.screenIndex, hunk.screenIndex + hunk.inserted.getLength())) {
-            (hidesUnseen
-                            ? reader.listFragments(
-                                    screen, index, true, ids -> window.selectSeen(ids, edit, hunk.action.seenSeq()))
+            (filter != null
+                            ? reader.listFragments(screen, index, true, filter)
                             : reader.listFragments(screen, index, true))
                     .forEach(fragment -> hashes.add(fragment.hash()));
         }

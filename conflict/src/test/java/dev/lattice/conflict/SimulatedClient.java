@@ -108,17 +108,27 @@ final class SimulatedClient {
     }
 
     /** Adds {@code delta}, which turns the screen into {@code after}. */
-    void submitEdit(Delta delta, List<Tagged> after, boolean isContinuation, References references, UserAction action) {
+    void submitEdit(
+            Delta delta,
+            List<Tagged> after,
+            boolean isContinuation,
+            boolean isUndo,
+            References references,
+            UserAction action) {
         long seenSeq = action.seenSeq();
         List<UserAction> actions = new ArrayList<>();
         Delta composed = delta;
         boolean continuation = isContinuation;
+        boolean isOffline = !isOnline;
+        boolean undoes = isUndo;
         if (references.isEmpty() && hasPendingEdits() && !getLastEdit().isSealed) {
             Submission target = pendingEdits.remove(pendingEdits.size() - 1).submission;
             nextClientSeq--;
             composed = target.delta().compose(delta);
             continuation = target.isContinuation();
             seenSeq = Math.min(seenSeq, target.declaration().seenSeq());
+            undoes |= target.declaration().isUndo();
+            isOffline |= target.declaration().isOffline();
             actions.addAll(target.actions());
         }
         actions.add(action);
@@ -126,7 +136,8 @@ final class SimulatedClient {
         for (Change change : Change.listChanges(composed)) {
             inserted.addAll(after.subList(change.resultIndex(), change.resultIndex() + change.insertLength()));
         }
-        var declaration = new Declaration(seq, seenSeq, OutlineCodec.encode(composed), isOpaque, references);
+        var declaration = new Declaration(seq, seenSeq, OutlineCodec.encode(composed), isOpaque, references)
+                .withFlags(isOffline, undoes);
         var edit = new PendingEdit(
                 new Submission(name, name, nextClientSeq++, composed, continuation, declaration, inserted, actions));
         edit.isSealed = !references.isEmpty();

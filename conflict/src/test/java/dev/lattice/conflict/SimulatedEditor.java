@@ -355,6 +355,7 @@ final class SimulatedEditor {
                 delta,
                 after,
                 intent.isContinuation,
+                intent.undoneStep.seenSeq > 0,
                 references,
                 owner.isChecked ? describeAction(delta, before, after, intent) : noAction);
         transformIndexes(delta, true);

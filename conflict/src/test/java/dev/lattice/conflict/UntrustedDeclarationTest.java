@@ -74,6 +74,8 @@ class UntrustedDeclarationTest {
                         outline,
                         random.nextBoolean(),
                         random.nextBoolean(),
+                        random.nextBoolean(),
+                        random.nextBoolean(),
                         random.nextLong(limit),
                         random.nextBoolean(),
                         drawReferences(random, limit));

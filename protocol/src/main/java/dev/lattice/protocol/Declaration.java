@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param seenSeq the last entry to which the author can have reacted, at most {@code screenSeq}
  * @param outline the edit as it applied to its screen, encoded by {@link OutlineCodec}. Null if that is the delta beside this declaration
  * @param isOpaque whether the client cannot declare sources, so that a deletion may be a part of a move
+ * @param isOffline whether the client had no connection when a part of the edit was made
+ * @param isUndo whether a part of the edit is an undo or a redo
  * @param isContinuation the edit's flag of that name. Only the owner sets it
  * @param firstReadableSeq the author may read every version from this one on. It may be 0 if that includes every version that is
  *     named here. Only the owner sets it
@@ -27,6 +29,8 @@ public record Declaration(
         long seenSeq,
         byte @Nullable [] outline,
         boolean isOpaque,
+        boolean isOffline,
+        boolean isUndo,
         boolean isContinuation,
         long firstReadableSeq,
         boolean hasReadNamedVersions,
@@ -106,7 +110,7 @@ public record Declaration(
     /** A declaration as a client sends it. */
     public Declaration(
             long screenSeq, long seenSeq, byte @Nullable [] outline, boolean isOpaque, References references) {
-        this(screenSeq, seenSeq, outline, isOpaque, false, 0, false, references);
+        this(screenSeq, seenSeq, outline, isOpaque, false, false, false, 0, false, references);
     }
 
     /** Declares an edit that names no other characters. */
@@ -134,15 +138,40 @@ public record Declaration(
                 seenSeq,
                 outline,
                 isOpaque,
+                isOffline,
+                isUndo,
                 isContinuation,
                 firstReadableSeq,
                 hasReadNamedVersions,
                 newReferences);
     }
 
+    public Declaration withFlags(boolean offline, boolean undo) {
+        return new Declaration(
+                screenSeq,
+                seenSeq,
+                outline,
+                isOpaque,
+                offline,
+                undo,
+                isContinuation,
+                firstReadableSeq,
+                hasReadNamedVersions,
+                references);
+    }
+
     public Declaration withFirstReadableSeq(long seq) {
         return new Declaration(
-                screenSeq, seenSeq, outline, isOpaque, isContinuation, seq, hasReadNamedVersions, references);
+                screenSeq,
+                seenSeq,
+                outline,
+                isOpaque,
+                isOffline,
+                isUndo,
+                isContinuation,
+                seq,
+                hasReadNamedVersions,
+                references);
     }
 
     /**
@@ -164,6 +193,8 @@ public record Declaration(
                 seenSeq,
                 loggedOutline,
                 isOpaque,
+                isOffline,
+                isUndo,
                 continuation,
                 mayNameOlderVersions || namesEarlierVersion ? Math.max(1, readable.firstSeq()) : 0,
                 namesEarlierVersion && namesOnlyTextOf(readable),

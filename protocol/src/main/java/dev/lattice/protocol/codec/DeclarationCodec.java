@@ -20,6 +20,8 @@ public final class DeclarationCodec {
     private static final int IS_CONTINUATION = 8;
     private static final int HAS_FIRST_READABLE_SEQ = 16;
     private static final int HAS_READ_NAMED_VERSIONS = 32;
+    private static final int IS_OFFLINE = 64;
+    private static final int IS_UNDO = 128;
     private static final int MAX_INDEX = 2 * Schema.MAX_DOCUMENT_LENGTH;
 
     private DeclarationCodec() {}
@@ -31,6 +33,8 @@ public final class DeclarationCodec {
         writer.writeByte((outline == null ? 0 : HAS_OUTLINE)
                 | (references.isEmpty() ? 0 : HAS_REFERENCES)
                 | (declaration.isOpaque() ? IS_OPAQUE : 0)
+                | (declaration.isOffline() ? IS_OFFLINE : 0)
+                | (declaration.isUndo() ? IS_UNDO : 0)
                 | (declaration.isContinuation() ? IS_CONTINUATION : 0)
                 | (declaration.firstReadableSeq() == 0 ? 0 : HAS_FIRST_READABLE_SEQ)
                 | (declaration.hasReadNamedVersions() ? HAS_READ_NAMED_VERSIONS : 0));
@@ -70,6 +74,8 @@ public final class DeclarationCodec {
                 seenSeq,
                 outline,
                 (flags & IS_OPAQUE) != 0,
+                (flags & IS_OFFLINE) != 0,
+                (flags & IS_UNDO) != 0,
                 (flags & IS_CONTINUATION) != 0,
                 firstReadableSeq,
                 (flags & HAS_READ_NAMED_VERSIONS) != 0,

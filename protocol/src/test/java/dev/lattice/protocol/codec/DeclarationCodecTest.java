@@ -73,7 +73,7 @@ class DeclarationCodecTest {
 
     @Test
     void logsWhatTheOwnerKnowsInsteadOfWhatTheClientClaims() {
-        var claimed = new Declaration(9, 5, null, false, true, 1, true, References.NONE);
+        var claimed = new Declaration(9, 5, null, false, false, false, true, 1, true, References.NONE);
         Delta submitted = Delta.insertAt(3, "x");
 
         Declaration logged = Declaration.decode(

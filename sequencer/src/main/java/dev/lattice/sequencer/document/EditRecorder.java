@@ -52,9 +52,8 @@ final class EditRecorder {
                 ? submission.originals()
                 : new Originals(Originals.NONE.encoded(), submission.originals().readableVersions());
         boolean hasReferences = !declaration.references().isEmpty() || !originals.isEmpty() || submission.isRestore();
-        // The check takes such an insert for a paste if it equals a deletion.
-        boolean mayReturnDispute = declaration.isOpaque()
-                && delta.getInsertedLength() > 1
+        // The check takes such an insert for a paste if it equals a deletion, and an undo can bring back a fault.
+        boolean mayReturnDispute = (declaration.isUndo() || (declaration.isOpaque() && delta.getInsertedLength() > 1))
                 && (log.getCommittedHead().conflicts().hasHadConflicts() || log.hasPendingCheck());
         boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
         if (!submission.client().equals(lastClient)) {
@@ -79,10 +78,13 @@ final class EditRecorder {
 
         boolean isKeystroke = delta.getInsertedLength() <= 1 && delta.getLengthChange() == delta.getInsertedLength();
         // Any other declaration says no more than its absence.
-        Provenance provenance =
-                isConcurrent || hasReferences || mayReturnDispute || !(declaration.isOpaque() || isKeystroke)
-                        ? new Provenance(declaration.encode(), originals)
-                        : Provenance.NONE;
+        Provenance provenance = isConcurrent
+                        || declaration.isOffline()
+                        || hasReferences
+                        || mayReturnDispute
+                        || !(declaration.isOpaque() || isKeystroke)
+                ? new Provenance(declaration.encode(), originals)
+                : Provenance.NONE;
         boolean needsCheck = mayCollide || hasReferences || mayReturnDispute;
         String documentId = log.getDocumentId();
         int schemaVersion = delta.getSchemaVersion();
