@@ -146,12 +146,14 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 2101537 | An Enter had split the word of an undo, and was deleted with the first part | An undo does not write a word that such an insert has changed |
 | 2201364 | A restore joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
 | 2107736 | An undo ended at an unseen newline, and the text after that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
+| 3201005, 3302684 | A paste, or the undo of an earlier step, brought back text that a choice had deleted, and counted as having seen as much as that choice | Only the undo of the choice itself does |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |
 
-In five, the oracle asked for more than the guarantee:
+In these, the oracle asked for more than the guarantee:
 
 | Seeds | Correction of the oracle |
 |---|---|
+| 3000033 | A letter that its own author has formatted lacks no format, as in the Java oracle |
 | 2206263 | An edit that only replaces the keys that its user has just typed is typing, as in the Java oracle |
 | 1200109 | The redo of a choice has that choice's `seenSeq`: its user has read the passage |
 | 1110259, 1114715 | A key's `seenSeq` is that of its run, which a deletion can start, and has a resolution of 50 ms |

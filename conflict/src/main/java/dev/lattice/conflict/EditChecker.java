@@ -111,7 +111,7 @@ final class EditChecker {
                 && references.isEmpty()
                 && !declaration.isUndo()
                 && actions.hasDeclaredShape(edit, declaration);
-        DeclaredAction action = readAction(logged, raiseSeenSeq(declaration, edit.undoneChoice), isPlain, mode);
+        DeclaredAction action = readAction(logged, raiseSeenSeq(declaration, edit), isPlain, mode);
         if (!sources.isEmpty()) {
             distantEdits.addReturn();
         }
@@ -193,7 +193,7 @@ final class EditChecker {
     }
 
     /** The author of a choice, and of its undo, has seen the entries that caused the conflict, however recent they are. */
-    private static Declaration raiseSeenSeq(Declaration declaration, @Nullable Edit undoneChoice) {
+    private static Declaration raiseSeenSeq(Declaration declaration, Edit edit) {
         References references = declaration.references();
         long seenSeq = 0;
         if (references.dismissals().size() == 1
@@ -201,8 +201,12 @@ final class EditChecker {
                 && references.lostRemovals().isEmpty()) {
             seenSeq = references.dismissals().get(0).marksSeq();
         }
-        if (undoneChoice != null && undoneChoice.action != null) {
-            seenSeq = undoneChoice.action.seenSeq();
+        Action choice = edit.undoneChoice == null ? null : edit.undoneChoice.action;
+        // A paste or the undo of an earlier step can bring back the same text.
+        if (choice != null
+                && (declaration.isUndo() || declaration.isOpaque())
+                && edit.sourceSeq >= choice.screenSeq()) {
+            seenSeq = choice.seenSeq();
         }
         return seenSeq <= declaration.seenSeq()
                 ? declaration
