@@ -144,7 +144,8 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 1014068, 1211756 | A choice and a concurrent paste or undo both brought back cut text | The later one is marked |
 | 1115629 | The screen without unseen text also lacked text that had been cut and pasted at one position | A fragment must be on that screen with and without such text |
 | 2101537 | An Enter had split the word of an undo, and was deleted with the first part | An undo does not write a word that such an insert has changed |
-| 2201364 | A restore joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
+| 3005613 | A format arrived after its text had been deleted and chosen again | It disputes the choice, as a deletion does |
+| 2201364, 3005464 | A restore or a choice joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
 | 2107736 | An undo ended at an unseen newline, and the text after that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
 | 3201005, 3302684 | A paste, or the undo of an earlier step, brought back text that a choice had deleted, and counted as having seen as much as that choice | Only the undo of the choice itself does |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |
@@ -154,6 +155,7 @@ In these, the oracle asked for more than the guarantee:
 | Seeds | Correction of the oracle |
 |---|---|
 | 3000033 | A letter that its own author has formatted lacks no format, as in the Java oracle |
+| 3306153 | A key has lost no neighbor if that arrived and left between two keys |
 | 2206263 | An edit that only replaces the keys that its user has just typed is typing, as in the Java oracle |
 | 1200109 | The redo of a choice has that choice's `seenSeq`: its user has read the passage |
 | 1110259, 1114715 | A key's `seenSeq` is that of its run, which a deletion can start, and has a resolution of 50 ms |

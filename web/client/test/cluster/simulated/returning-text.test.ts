@@ -36,6 +36,11 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
     "invalid",
   ],
   [
+    "a chosen word whose format arrives after the choice",
+    [["carol disconnect", "carol strike va[li]d"], ...WORD_CONFLICT, "alice choose invalid", "carol reconnect"],
+    "invalid",
+  ],
+  [
     "no chosen word whose author has seen every deletion",
     [OFFLINE_DELETION, ...WORD_CONFLICT, "carol reconnect", "alice choose invalid"],
     null,

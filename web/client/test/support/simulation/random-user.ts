@@ -47,6 +47,8 @@ export class RandomUser {
   #displays: { timeMillis: number; seq: number }[] = [];
   /** The entry that deleted the letter before the caret. */
   #lostNeighborSeq = 0;
+  /** The version in which the user last moved the caret or edited. */
+  #caretSeq = 0;
   #runSeenSeq = 0;
   #lastEdit = { timeMillis: -Infinity, minSeenSeq: 0, endIndex: 0 };
   #openStep: ExpectedStep | null = null;
@@ -71,6 +73,7 @@ export class RandomUser {
     this.#text = document.getText();
     this.#arrivalSeqsByIndex = Array.from(this.#text, () => 0);
     document.on("change", ({ delta, seq, source }) => {
+      const wasNeighborAtLastKey = this.#arrivalSeqsByIndex[this.caretIndex - 1]! <= this.#caretSeq;
       this.#arrivalSeqsByIndex = applyToValues(this.#arrivalSeqsByIndex, delta, seq);
       if (source !== "remote") Object.assign(this.#stacks, { undo: [], redo: [] });
       // A second copy does not make the first one new, unless it replaces that.
@@ -83,8 +86,7 @@ export class RandomUser {
       const index = delta.transformPosition(this.caretIndex, true);
       const neighbor = this.#text[this.caretIndex - 1];
       this.#text = document.getText();
-      if (neighbor !== undefined && neighbor !== "\n" && this.#text[index - 1] !== neighbor)
-        this.#lostNeighborSeq = seq;
+      if (wasNeighborAtLastKey && neighbor !== "\n" && this.#text[index - 1] !== neighbor) this.#lostNeighborSeq = seq;
       this.caretIndex = delta.transformPosition(this.caretIndex, document.followsOwnTyping(index));
     });
     document.on("conflicts", () => {
@@ -110,6 +112,7 @@ export class RandomUser {
   moveCaret(index: number): void {
     this.document.setSelection((this.caretIndex = index));
     this.#lostNeighborSeq = 0;
+    this.#caretSeq = this.document.seq;
   }
 
   /** Replaces `deletedLength` characters before the caret. The keys of a run are one undo step, and have the first one's `seenSeq`. */
@@ -319,6 +322,7 @@ export class RandomUser {
     for (const letter of listInsertedText(delta)) this.#arrivalSeqs.delete(letter);
     schedule.markLettersAsOld(listInsertedText(delta));
     this.#lostNeighborSeq = 0;
+    this.#caretSeq = this.document.seq;
     this.#text = document.getText();
     schedule.traceEvent(`${this.name} at seq=${document.seq} seenSeq=${context.seenSeq}: ${this.#text}`);
     // The store then has the edit, and so its clientSeq.

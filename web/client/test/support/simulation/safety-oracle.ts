@@ -251,7 +251,8 @@ export class SafetyOracle {
       const isDuplicate = duplicates.has(letter) && !this.#dismissedLetters.has(letter);
       const fault = this.#duplicatedLetters.has(letter) ? undefined : this.#faultsByLetter.get(letter);
       const reason = isDuplicate ? "duplicate" : fault?.reason;
-      if (reason !== undefined && !(reason === "gap in format" && isStruck[index])) faults.push({ reason, start: index, end: index + 1 });
+      if (reason !== undefined && !(reason === "gap in format" && isStruck[index]))
+        faults.push({ reason, start: index, end: index + 1 });
     });
     return faults;
   }

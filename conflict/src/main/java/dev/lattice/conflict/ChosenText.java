@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
 
 /**
  * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class disputes it if another
- * client concurrently deletes such characters, or if they have returned since it was offered. It disputes those characters if they
+ * client concurrently deletes or formats such characters, or if they have returned since it was offered. It disputes those characters if they
  * return concurrently with the choice, or with a deletion of the wording.
  */
 final class ChosenText {
@@ -19,7 +19,7 @@ final class ChosenText {
     /** The last choice that has inserted text in place of a character, or directly before it. */
     private final IdMap<Hunk> choices;
 
-    /** The last hunk that has deleted text before a character, after another entry had. */
+    /** The last hunk that has deleted or formatted text before a character, after another entry had deleted it. */
     private final IdMap<Hunk> repeatedDeletions;
 
     /** The last hunk that has brought back text which was deleted before a character. */
@@ -41,7 +41,7 @@ final class ChosenText {
         } else if (edit.conflictId != Edit.NO_CHOICE && !hunk.inserted.isEmpty()) {
             addChoice(hunk, isChecked);
         }
-        if (!hunk.removed.isEmpty()
+        if (!(hunk.removed.isEmpty() && hunk.formatted.isEmpty())
                 && edit.conflictId == Edit.NO_CHOICE
                 && !edit.isRepair()
                 && hunk.action.seenSeq() < edit.foreignSeq) {
@@ -83,7 +83,7 @@ final class ChosenText {
 
     private void addDeletion(Hunk deletion, boolean isChecked) {
         Set<Long> visitedIds = new HashSet<>();
-        window.removals.visitRuns(deletion.removed, (startId, endId, removal) -> {
+        window.removals.visitRuns(deletion.removed.concat(deletion.formatted), (startId, endId, removal) -> {
             if (removal != null && removal.isAbsent() && removal.seq() < deletion.getEdit().seq) {
                 visitSuccessors(removal, visitedIds, id -> {
                     repeatedDeletions.updateRuns(IdList.fromRun(id, 1), (start, end, old) -> deletion);

@@ -71,12 +71,18 @@ final class Dismissals {
         }
     }
 
-    /** Returns the text that the action joins on its screen, and that another user's line break keeps apart in the log. */
+    /** Returns the text around each change that the action joins on its screen, and that another user's line break keeps apart in the log. */
     private static IdList listSplitWords(DeclaredAction declared) {
         var words = new IdList.Builder();
-        declared.hunks().stream()
-                .filter(hunk -> !hunk.newlines.isEmpty())
-                .forEach(hunk -> words.addAll(hunk.neighbors));
+        for (Hunk hunk : declared.hunks()) {
+            Change change = hunk.screenChange;
+            if (change != null && !hunk.newlines.isEmpty()) {
+                words.addAll(declared.screen()
+                        .slice(
+                                change.index() - ConflictDetector.MAX_WORD_LENGTH,
+                                change.getEndIndex() + ConflictDetector.MAX_WORD_LENGTH));
+            }
+        }
         return words.build();
     }
 
