@@ -39,6 +39,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [judging-nodes](judging-nodes.md) | Noticing stalls and loss, evicting the worst node, and probing within cells |
 | [latency-split](latency-split.md) | Measuring the latency that users get, and dividing it among client, gateway, owner and replicas |
 | [cells](cells.md) | Groups of sequencers and gateways, routing by document, and co-location |
+| [client-moves](client-moves.md) | When a gateway moves or redirects clients, and a collapse that moves caused |
 | [fair-shares](fair-shares.md) | A share of memory and threads for each user's large requests |
 | [contract-structure](contract-structure.md) | Numbering, references, tables, notes and images as attributes of one flat sequence |
 | [docx-conversion](docx-conversion.md) | Importing Word files without changing their meaning, in bounded memory, and exporting the same bytes every time |

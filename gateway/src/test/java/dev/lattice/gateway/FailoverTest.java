@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -98,6 +100,26 @@ class FailoverTest {
 
         assertThat(alice.received.getText()).isEqualTo("xhello\n");
         assertThat(fixture.core.isReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s2", "nobody"})
+    void keepsClientsWhileNoGatewayCouldServeThemSooner(String nextOwner) {
+        FakeConnection reader = fixture.openEditor("reader");
+        fixture.second.holdsSubscriptions = true;
+        fixture.first.announceOwner(2, nextOwner);
+        fixture.second.announceOwner(2, nextOwner);
+        fixture.runMillis(8_000);
+        int heartbeatCount =
+                reader.received.getAll(ServerMessage.Heartbeat.class).size();
+        fixture.runMillis(4_000);
+
+        assertThat(reader.received.getAll(ServerMessage.Move.class)).isEmpty();
+        assertThat(reader.received.getAll(ServerMessage.Heartbeat.class)).hasSizeGreaterThan(heartbeatCount);
+
+        fixture.network.partitionHosts("gateway", "s2");
+        fixture.runMillis(2_000);
+        assertThat(reader.received.getAll(ServerMessage.Move.class)).hasSize(1);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.GatewayChoice;
@@ -93,6 +94,33 @@ class RoutingByDocumentTest {
                 .as("a client with the outdated route is redirected")
                 .isTrue();
         assertThat(alice.received.getText()).isEqualTo("xhello\n");
+    }
+
+    @Test
+    void busyGatewayRedirectsClientsOfIdleDocumentOnlyAfterItsNextEditAndPacesThem() {
+        announceGateways(PEER);
+        fixture.store.createDocument("idle", Delta.insertAt(0, "\n"));
+        var clients = new ArrayList<FakeConnection>();
+        for (int index = 0; index < 20; index++) {
+            fixture.core.getHealth().getBatchDelay().recordItems(1_000, fixture.gatewayProcess.getNanoTime());
+            clients.add(fixture.openWithChoice("idle", 0, GatewayChoice.HAS_ALTERNATIVES));
+        }
+        fixture.runMillis(10_000);
+        assertThat(clients)
+                .flatMap(client -> client.received.getAll(Route.class))
+                .containsOnly(new Route(false, List.of(SELF.url(), PEER.url()), ClientRoutes.PROVISIONAL_KEY, false));
+
+        fixture.first.commitInsert("idle", "x");
+        fixture.runMillis(200);
+        assertThat(clients)
+                .filteredOn(client -> client.received.getLast(Route.class).redirects())
+                .hasSizeBetween(5, 11);
+
+        fixture.runMillis(300);
+        assertThat(clients)
+                .allSatisfy(client -> assertThat(client.received.getAll(Route.class))
+                        .extracting(Route::redirects)
+                        .containsExactly(false, true));
     }
 
     @Test

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * room over all cells. Any gateway serves any document, so a wrong route costs only time.
  */
 public final class ClientRoutes {
+    /** The key of a route that keeps a client outside its pool. It is not 0, so the client returns here after a restart. */
+    public static final int PROVISIONAL_KEY = Integer.MAX_VALUE;
+
     /** With more clients of a document on one gateway, busy documents would load the gateways unevenly. */
     static final int MAX_SHARING_CLIENT_COUNT = 8;
 
@@ -55,6 +58,11 @@ public final class ClientRoutes {
         return router.isCutOff(router.getShard(documentId));
     }
 
+    /** Returns whether another gateway might reach an owner of the document that this one does not. */
+    public boolean mayMissOwner(String documentId) {
+        return router.mayMissOwner(router.getShard(documentId));
+    }
+
     public boolean isOwnerSilentFor(String documentId, long durationNanos) {
         return router.isOwnerSilentFor(router.getShard(documentId), durationNanos);
     }
@@ -64,8 +72,10 @@ public final class ClientRoutes {
      *
      * @param routeKey the key of the route from which the client chose this gateway, or 0
      * @param clientCount the document's clients on this gateway, that one included
+     * @param mayRedirect if false, a client that belongs elsewhere is kept, with {@link #PROVISIONAL_KEY}
      */
-    public ServerMessage.@Nullable Route findRoute(String documentId, int routeKey, int clientCount) {
+    public ServerMessage.@Nullable Route findRoute(
+            String documentId, int routeKey, int clientCount, boolean mayRedirect) {
         SequencerLink owner = findOwner(documentId);
         if (owner == null) {
             return null;
@@ -87,6 +97,13 @@ public final class ClientRoutes {
         } else {
             target = routeKey == key || (isCrowded && pool.stream().anyMatch(this::isSelf)) ? identity : pool.get(0);
         }
+        if (isSelf(target) || mayRedirect) {
+            return createRoute(documentId, target, key);
+        }
+        return createRoute(documentId, identity, PROVISIONAL_KEY);
+    }
+
+    private ServerMessage.Route createRoute(String documentId, GatewayIdentity target, int key) {
         var urls = new ArrayList<>(List.of(target.url()));
         urls.addAll(listFallbackUrls(documentId, target));
         return new ServerMessage.Route(!isSelf(target), urls, key, false);
@@ -102,7 +119,7 @@ public final class ClientRoutes {
 
     /** Keeps the lowest bit, in which the hashes of consecutively numbered cells differ. */
     static int computePoolKey(String cell) {
-        return Math.max(1, cell.hashCode() & Integer.MAX_VALUE);
+        return Math.min(PROVISIONAL_KEY - 1, Math.max(1, cell.hashCode() & Integer.MAX_VALUE));
     }
 
     private @Nullable SequencerLink findOwner(String documentId) {

@@ -34,6 +34,7 @@ public final class ShardRouter {
     /** The shard of every document until the first shard map arrives. */
     static final int UNKNOWN_SHARD = -1;
 
+    private static final long UNRESPONSIVE_NANOS = SequencerLink.UNRESPONSIVE_TICKS * SequencerLink.TICK_NANOS;
     private static final int STARTUP_TICKS = 100;
     private static final int OBSOLETE_ADDRESS_FAILURE_COUNT = 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRouter.class);
@@ -137,13 +138,24 @@ public final class ShardRouter {
         if (routes == null || (owner != null && owner.isResponsive())) {
             return false;
         }
-        List<String> silentNodeIds = listSilentNodes(SequencerLink.UNRESPONSIVE_TICKS * SequencerLink.TICK_NANOS);
-        // A drained or removed sequencer is expected to stop, so its silence is no sign of a partition.
-        long missingCount = silentNodeIds.stream()
+        List<String> silentNodeIds = listSilentNodes(UNRESPONSIVE_NANOS);
+        return countMissingNodes(silentNodeIds) > addressesByNodeId.size() - silentNodeIds.size()
+                && 2 * routes.countReachableShards() < routes.getShardCount();
+    }
+
+    /** Returns whether {@code shard} may have an owner that other gateways reach, and this one does not. */
+    boolean mayMissOwner(int shard) {
+        SequencerLink owner = getServingLink(shard);
+        return owner == null
+                ? routes == null || countMissingNodes(listSilentNodes(UNRESPONSIVE_NANOS)) > 0
+                : !owner.isResponsive() || !owner.hasCapacity();
+    }
+
+    /** A drained or removed sequencer is expected to stop, so its silence is no sign of a partition. */
+    private long countMissingNodes(List<String> silentNodeIds) {
+        return silentNodeIds.stream()
                 .filter(nodeId -> !retiredNodeIds.contains(nodeId))
                 .count();
-        return missingCount > addressesByNodeId.size() - silentNodeIds.size()
-                && 2 * routes.countReachableShards() < routes.getShardCount();
     }
 
     boolean isOwnerSilentFor(int shard, long durationNanos) {

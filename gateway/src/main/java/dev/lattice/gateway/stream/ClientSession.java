@@ -7,6 +7,7 @@ import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.latency.ConnectionLatency;
+import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
@@ -100,6 +101,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private boolean moving;
     private int routeKey;
     private boolean lacksRoute;
+    private boolean hasProvisionalRoute;
     private boolean needsMoveMessage;
 
     ClientSession(
@@ -332,6 +334,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 .issueToken(getUser(), documentId, liveStream.getGeneration(), Objects.requireNonNull(resumeClaims));
     }
 
+    /** Queues the redirect that was withheld while the document was idle, if any. */
+    void handleDocumentActive() {
+        if (hasProvisionalRoute) {
+            hasProvisionalRoute = false;
+            hub.requestRedirect(this);
+        }
+    }
+
     boolean lacksRoute() {
         return lacksRoute;
     }
@@ -340,10 +350,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
             return;
         }
+        // A redirect costs a handshake, and most clients of an idle document close it without an edit.
+        boolean mayRedirect = isInActiveDocument()
+                || !context.batchDelay().isOverBudget(context.loop().getNanoTime());
         ServerMessage.Route route = context.routes()
                 .findRoute(
-                        documentId, followedKey, Objects.requireNonNull(stream).countSessions());
+                        documentId, followedKey, Objects.requireNonNull(stream).countSessions(), mayRedirect);
         lacksRoute = route == null;
+        hasProvisionalRoute = route != null && route.key() == ClientRoutes.PROVISIONAL_KEY;
         if (route != null) {
             context.metrics().redirects.increment(route.redirects() ? 1 : 0);
             sendControl(route.toBytes());

@@ -10,13 +10,14 @@ import java.util.function.Predicate;
 
 /**
  * Moves the clients of a degraded gateway's event loop at a rate that other gateways can accept: each costs them a TLS
- * handshake and a resume. Clients of active documents go first, and an idle one joins them with its document's next
- * edit. The allowances grow with time and not with turns, because this loop may get few. See journal/site-faults.md.
+ * handshake and a resume. Clients of active documents go at once, and an idle one joins them with its document's next
+ * edit. Beyond the first few, the others stay unless the gateway remains degraded, since they would return after a short eviction. The allowances grow with time and not with turns, because this loop may get few. See journal/site-faults.md.
  */
 final class DegradedMoves<T> {
     static final int ACTIVE_MOVES_PER_SECOND = 200;
     static final int MIN_IDLE_MOVES_PER_SECOND = 20;
     static final int IDLE_SPREAD_SECONDS = 60;
+    private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
@@ -24,9 +25,10 @@ final class DegradedMoves<T> {
     private final Predicate<T> isActive;
     private final Consumer<T> move;
     private final double idleMovesPerSecond;
+    private final long idleStartNanos;
     private List<T> remainingClients;
     private double activeAllowance = ACTIVE_MOVES_PER_SECOND;
-    private double idleAllowance;
+    private double idleAllowance = MIN_IDLE_MOVES_PER_SECOND;
     private long lastRunNanos;
 
     DegradedMoves(EventLoop loop, Collection<T> clients, Predicate<T> isOpen, Predicate<T> isActive, Consumer<T> move) {
@@ -36,8 +38,8 @@ final class DegradedMoves<T> {
         this.move = move;
         remainingClients = List.copyOf(clients);
         idleMovesPerSecond = Math.max(MIN_IDLE_MOVES_PER_SECOND, (double) clients.size() / IDLE_SPREAD_SECONDS);
-        idleAllowance = idleMovesPerSecond;
         lastRunNanos = loop.getNanoTime();
+        idleStartNanos = lastRunNanos + IDLE_DELAY_NANOS;
     }
 
     /** Moves the clients that the allowances cover, and repeats that until none remains. */
@@ -45,7 +47,9 @@ final class DegradedMoves<T> {
         double seconds = (loop.getNanoTime() - lastRunNanos) / 1e9;
         lastRunNanos = loop.getNanoTime();
         activeAllowance = Math.min(ACTIVE_MOVES_PER_SECOND, activeAllowance + seconds * ACTIVE_MOVES_PER_SECOND);
-        idleAllowance = Math.min(idleMovesPerSecond, idleAllowance + seconds * idleMovesPerSecond);
+        if (lastRunNanos > idleStartNanos) {
+            idleAllowance = Math.min(idleMovesPerSecond, idleAllowance + seconds * idleMovesPerSecond);
+        }
         var waitingClients = new ArrayList<T>();
         for (T client : remainingClients) {
             if (!isOpen.test(client)) {

@@ -30,9 +30,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private static final long ABANDONMENT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     private static final long OUTAGE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    /** Keeps the tail for a client that reconnects. */
     private static final long ACTIVITY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Keeps the tail for a client that reconnects. */
     private static final long UNUSED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long NONE = -1;
@@ -313,6 +313,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     public void onEntries(long firstSeq, List<byte[]> entries, int replicationMicros) {
         latency.handleEntries(entries, replicationMicros, readerCount);
         if (!entries.isEmpty()) {
+            if (!isActive()) {
+                sessions.values().forEach(ClientSession::handleDocumentActive);
+            }
             activeUntilNanos = context.loop().getNanoTime() + ACTIVITY_NANOS;
         }
         cache.addEntries(firstSeq, entries);
@@ -418,7 +421,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             return;
         }
         boolean wasCutOff = cutOff;
-        cutOff = true;
+        // No other gateway can help with an owner that is slow or does not exist, and moves would add to its load.
+        cutOff |= context.routes().mayMissOwner(documentId);
         if (!wasCutOff) {
             abandonedFromNanos = nowNanos + ABANDONMENT_NANOS;
         }
@@ -426,7 +430,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         for (ClientSession session : List.copyOf(sessions.values())) {
             if (!session.isOpen() || nowNanos >= abandonedFromNanos) {
                 session.fail(refusal);
-            } else if (!wasCutOff) {
+            } else if (cutOff && !wasCutOff) {
                 hub.requestMove(session);
             }
         }

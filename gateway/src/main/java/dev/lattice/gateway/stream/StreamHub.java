@@ -22,6 +22,7 @@ public final class StreamHub {
     private static final int MAX_USER_SNAPSHOT_LOADS = 16;
     private static final int ADMISSIONS_PER_TURN = 256;
     private static final long MOVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long REDIRECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int CUT_OFF_MOVES_PER_INTERVAL = 100;
     private static final int MIN_DRAIN_MOVES_PER_INTERVAL = 2;
     /** How long the last client to be moved has for resuming elsewhere. */
@@ -36,6 +37,7 @@ public final class StreamHub {
     private final StreamContext context;
     private final PacedQueue admissions;
     private final PacedQueue moves;
+    private final PacedQueue redirects;
     private final Map<String, DocumentStream> streams = new HashMap<>();
     private final Set<ClientSession> sessions = new LinkedHashSet<>();
     private long lastConnectionId;
@@ -54,6 +56,7 @@ public final class StreamHub {
         flushScheduler = new FlushScheduler(context.loop(), context.batchDelay());
         admissions = new PacedQueue(context.loop(), ADMISSIONS_PER_TURN, EventLoop.YIELD_NANOS);
         moves = new PacedQueue(context.loop(), CUT_OFF_MOVES_PER_INTERVAL, MOVE_INTERVAL_NANOS);
+        redirects = new PacedQueue(context.loop(), 1, REDIRECT_INTERVAL_NANOS);
     }
 
     public ConnectionListener acceptConnection(String documentId, ClientConnection connection) {
@@ -175,6 +178,11 @@ public final class StreamHub {
 
     void requestRoute(ClientSession session) {
         moves.add(session::sendChangedRoute);
+    }
+
+    /** Paces the handshakes that follow when many idle documents become active at once. */
+    void requestRedirect(ClientSession session) {
+        redirects.add(session::sendChangedRoute);
     }
 
     DocumentStream getOrOpenStream(String documentId) {

@@ -28,12 +28,14 @@ class DegradedMovesTest {
             movedClients::add);
 
     @Test
-    void movesActiveClientsFirstAndEveryOpenClientOnceWithinOneMinute() {
+    void movesActiveClientsAtOnceAndIdleOnesDuringSecondMinute() {
         IntStream.range(5600, 6000).forEach(activeClients::add);
 
         moves.moveDueClients();
         simulation.runFor(Duration.ofMillis(1200));
-        assertThat(movedClients).containsAll(activeClients).hasSizeLessThan(700);
+        assertThat(movedClients).containsAll(activeClients);
+        simulation.runFor(Duration.ofMillis(58_800));
+        assertThat(movedClients).hasSize(activeClients.size() + 20);
 
         for (int second = 0; second < 59; second++) {
             int previousCount = movedClients.size();
@@ -57,6 +59,8 @@ class DegradedMovesTest {
     @Test
     void keepsItsRateOnStarvedEventLoop() {
         moves.moveDueClients();
+        simulation.runFor(Duration.ofSeconds(61));
+        movedClients.clear();
         for (int count = 0; count < 10; count++) {
             process.pause();
             simulation.runFor(Duration.ofMillis(900));
@@ -64,7 +68,7 @@ class DegradedMovesTest {
             simulation.runFor(Duration.ofMillis(30));
         }
 
-        assertThat(movedClients).hasSizeBetween(950, 1100);
+        assertThat(movedClients).hasSizeBetween(850, 1000);
     }
 
     @Test
@@ -72,8 +76,8 @@ class DegradedMovesTest {
         moves.moveDueClients();
 
         moves.cancelMoves();
-        simulation.runFor(Duration.ofMinutes(1));
+        simulation.runFor(Duration.ofMinutes(2));
 
-        assertThat(movedClients).hasSize(100);
+        assertThat(movedClients).hasSize(20);
     }
 }

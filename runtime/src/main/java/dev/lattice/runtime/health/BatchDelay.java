@@ -58,6 +58,11 @@ public final class BatchDelay {
         return Math.max(0, getBudgetDelayNanos(nowNanos) - maxBudgetNanos / 2) / 4;
     }
 
+    /** Returns whether the bucket is over half full, so that optional work should wait. */
+    public boolean isOverBudget(long nowNanos) {
+        return getPollIntervalNanos(nowNanos) > 0;
+    }
+
     /** Charges {@code itemCount} items to the CPU budget. */
     public void recordItems(int itemCount, long nowNanos) {
         bucketEmptyNanos = nowNanos + getBudgetDelayNanos(nowNanos) + itemCount * nanosPerItem;
