@@ -7,16 +7,13 @@ import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.latency.ConnectionLatency;
-import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
-import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.client.ClientMessage;
-import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.LatencyReport;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
@@ -24,8 +21,6 @@ import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.budget.Job;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -47,10 +42,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** A stalled transfer retains a whole snapshot, which counts against its user's share. */
     private static final long SNAPSHOT_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private static final long MAX_TOKEN_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(3_650);
-    private static final int MAX_QUEUED_CONTROL_MESSAGES = 256;
-    private static final int MAX_UNRESERVED_QUEUED_BYTES = 256;
-    private static final int MAX_PENDING_REFRESHES = 4;
     private static final int MAX_UNAUTHENTICATED_PINGS = 2_048;
 
     /** One WebSocket message is handled without yielding, and could otherwise hold millions of protocol messages. */
@@ -68,13 +59,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private final ClientConnection connection;
     private final long connectionId;
     private final String documentId;
+    private final SessionAccess access;
+    private final SessionOutput output;
+    private final SessionRouting routing;
     private State state = State.CONNECTED;
     private long lastProgressNanos;
     private long lastReceiveNanos;
-    private long expiryNanos = Long.MAX_VALUE;
     private ClientMessage.@Nullable Open openRequest;
     private String clientId = "";
-    private @Nullable Grant grant;
     private UserQuotas.@Nullable Quota quota;
     private @Nullable DocumentStream stream;
     private @Nullable StreamReader reader;
@@ -83,27 +75,16 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Null until the client sends an edit or a report. */
     private @Nullable ConnectionLatency latency;
 
-    /** Those of {@link #resumeToken}, for the current grant. Null until OPENED is sent. */
-    private @Nullable ResumeClaims resumeClaims;
-
-    private byte[] resumeToken = {};
     private int featureLevel = FeatureLevel.INITIAL;
 
     private int maxSchemaVersion;
-    private int queuedControlCount;
-    private final List<byte[]> reservedMessages = new ArrayList<>(0);
-    private int pendingRefreshCount;
     private int unauthenticatedPingCount;
     /** Null until the client sends its selection. */
     private @Nullable Participant participant;
 
     private boolean resumed;
-    private boolean moving;
-    private int routeKey;
-    private boolean lacksRoute;
-    private boolean hasProvisionalRoute;
-    private boolean needsMoveMessage;
 
+    @SuppressWarnings("NullAway") // The collaborators only store their reference to this session.
     ClientSession(
             StreamContext context, StreamHub hub, ClientConnection connection, long connectionId, String documentId) {
         this.context = context;
@@ -111,6 +92,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         this.connection = connection;
         this.connectionId = connectionId;
         this.documentId = documentId;
+        access = new SessionAccess(context, this);
+        output = new SessionOutput(this, connection, hub.reservations);
+        routing = new SessionRouting(context, this);
         lastProgressNanos = context.loop().getNanoTime();
         context.wheel().schedule(this, lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS);
     }
@@ -127,6 +111,31 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return connectionId;
     }
 
+    String getDocumentId() {
+        return documentId;
+    }
+
+    /** Call once the session is authenticated. */
+    DocumentStream getStream() {
+        return Objects.requireNonNull(stream);
+    }
+
+    SessionAccess getAccess() {
+        return access;
+    }
+
+    Grant getGrant() {
+        return access.getGrant();
+    }
+
+    SessionOutput getOutput() {
+        return output;
+    }
+
+    SessionRouting getRouting() {
+        return routing;
+    }
+
     @Nullable
     Participant getParticipant() {
         return participant;
@@ -136,13 +145,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return state == State.OPEN;
     }
 
+    /** Returns whether the session is open, and has been sent all of its snapshot or needs none. */
+    boolean isPastSnapshot() {
+        return state == State.OPEN && !Objects.requireNonNull(reader).isSendingSnapshot();
+    }
+
     /** Returns whether both the cluster and the client support {@code feature}. False until OPENED is sent. */
     boolean isEnabled(Feature feature) {
         return feature.isEnabledAt(featureLevel);
-    }
-
-    ReadableVersions findReadableVersions() {
-        return context.resumeTokens().findReadableVersions(resumeClaims, getGrant(), documentId);
     }
 
     DocumentActivity.Client describeClient() {
@@ -150,18 +160,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 getGrant().user(), clientId, getGrant().role().getWireName());
     }
 
-    boolean isRevoked() {
-        return grant != null && context.revocations().isRevoked(grant, documentId);
-    }
-
     @Override
     public boolean isAuthenticated() {
-        return grant != null;
+        return access.isAuthenticated();
     }
 
     @Override
     public String getUser() {
-        return grant == null ? Job.NO_USER : grant.user();
+        return isAuthenticated() ? getGrant().user() : Job.NO_USER;
     }
 
     @Override
@@ -188,8 +194,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     @Override
     public void onWritable() {
-        queuedControlCount = 0;
-        releaseQueuedMessages();
+        output.handleWritable();
         if (reader != null) {
             lastProgressNanos = context.loop().getNanoTime();
             reader.sendBacklog();
@@ -202,7 +207,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         state = State.CLOSED;
-        if (editForwarder != null && !moving) {
+        if (editForwarder != null && !routing.isMoving()) {
             editForwarder.handleClose();
         }
         if (latency != null) {
@@ -212,7 +217,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             if (participant != null) {
                 stream.getPresence().removeParticipant(connectionId, participant);
             }
-            releaseQueuedMessages();
+            output.releaseReservations();
             stream.removeSession(this, reader);
         }
         if (quota != null) {
@@ -237,37 +242,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     /** Sends a message that must not be skipped, so a client that stops reading may accumulate only a few. */
     void sendControl(byte[] message) {
-        if (state != State.OPEN) {
-            return;
-        }
-        if (connection.isWritable() || ++queuedControlCount <= MAX_QUEUED_CONTROL_MESSAGES) {
-            sendReserved(message);
-        } else {
-            fail(new RefusalException(ErrorCode.OVERLOADED, "The client sends messages but does not read the answers"));
-        }
-    }
-
-    /** Sends a message of any size, which counts against the user's share until the connection has written it, or fails the session. */
-    void sendReserved(byte[] message) {
-        if (state != State.OPEN) {
-            return;
-        }
-        if (message.length > (connection.isWritable() ? Limits.PART_BYTES : MAX_UNRESERVED_QUEUED_BYTES)) {
-            if (!hub.reservations.tryAddHolder(message, message.length, this)) {
-                return;
-            }
-            reservedMessages.add(message);
-        }
-        connection.send(message);
-        if (connection.isWritable()) {
-            releaseQueuedMessages();
-        }
-    }
-
-    private void releaseQueuedMessages() {
-        while (!reservedMessages.isEmpty()) {
-            hub.reservations.removeHolder(reservedMessages.remove(reservedMessages.size() - 1), this);
-        }
+        output.sendControl(message);
     }
 
     /** Sends an encoded RESET, unless the client has sent no edit on this connection and so has none to resend. */
@@ -307,72 +282,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 Objects.requireNonNull(openRequest).maxFeatureLevel());
     }
 
-    /** Sends the first route, which must follow the snapshot: a client that moved earlier would load it twice. */
-    void sendFirstRoute() {
-        sendRoute(routeKey);
-    }
-
-    /** Sends a new route after the document has moved, so the client's earlier choice no longer counts. */
-    void sendChangedRoute() {
-        sendRoute(0);
-    }
-
-    /** Sends a new resume token if the keys or the grant have changed. The client holds no token for a snapshot until that is complete. */
-    void renewResumeToken() {
-        if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
-            return;
-        }
-        byte[] token = issueResumeToken(Objects.requireNonNull(stream));
-        if (!Arrays.equals(token, resumeToken)) {
-            resumeToken = token;
-            sendControl(new ServerMessage.ResumeToken(token).toBytes());
-        }
-    }
-
-    private byte[] issueResumeToken(DocumentStream liveStream) {
-        return context.resumeTokens()
-                .issueToken(getUser(), documentId, liveStream.getGeneration(), Objects.requireNonNull(resumeClaims));
-    }
-
-    /** Queues the redirect that was withheld while the document was idle, if any. */
-    void handleDocumentActive() {
-        if (hasProvisionalRoute) {
-            hasProvisionalRoute = false;
-            hub.requestRedirect(this);
-        }
-    }
-
-    boolean lacksRoute() {
-        return lacksRoute;
-    }
-
-    private void sendRoute(int followedKey) {
-        if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
-            return;
-        }
-        // A redirect costs a handshake, and most clients of an idle document close it without an edit.
-        boolean mayRedirect = isInActiveDocument()
-                || !context.batchDelay().isOverBudget(context.loop().getNanoTime());
-        ServerMessage.Route route = context.routes()
-                .findRoute(
-                        documentId, followedKey, Objects.requireNonNull(stream).countSessions(), mayRedirect);
-        lacksRoute = route == null;
-        hasProvisionalRoute = route != null && route.key() == ClientRoutes.PROVISIONAL_KEY;
-        if (route != null) {
-            context.metrics().redirects.increment(route.redirects() ? 1 : 0);
-            sendControl(route.toBytes());
-        }
-    }
-
     boolean isInActiveDocument() {
         return stream != null && stream.isActive();
-    }
-
-    void sendMove() {
-        moving = true;
-        ServerMessage message =
-                needsMoveMessage ? new ServerMessage.Move() : context.routes().createMoveRoute(documentId);
-        sendControl(message.toBytes());
     }
 
     void handleStreamLive(DocumentStream liveStream) {
@@ -387,20 +298,19 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         state = State.OPEN;
-        context.wheel().schedule(this, expiryNanos);
+        context.wheel().schedule(this, access.getExpiryNanos());
         ClientMessage.Open request = Objects.requireNonNull(openRequest);
         featureLevel =
                 Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());
 
         openRequest = null;
         resumed = request.generation() != 0;
-        resumeClaims = claims.withGrant(getGrant());
-        resumeToken = issueResumeToken(liveStream);
+        byte[] resumeToken = access.adoptClaims(claims);
         lastProgressNanos = context.loop().getNanoTime();
         var opened = new ServerMessage.Opened(
                 getGrant().user(),
                 getGrant().role().getWireName(),
-                getRemainingLifetimeMillis(),
+                access.getRemainingLifetimeMillis(),
                 liveStream.getGeneration(),
                 Math.max(seq, liveStream.getHeadSeq()),
                 resumeToken,
@@ -414,7 +324,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         reader.start(request, opened, seq, snapshot);
         liveStream.announceState(this);
         if (snapshot == null) {
-            sendFirstRoute();
+            routing.sendFirstRoute();
         }
     }
 
@@ -424,7 +334,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         long stalledNanos = nowNanos - lastProgressNanos;
-        if (nowNanos >= expiryNanos) {
+        if (nowNanos >= access.getExpiryNanos()) {
             fail(new RefusalException(ErrorCode.TOKEN_EXPIRED, "The token has expired"));
         } else if (state == State.CONNECTED && stalledNanos >= OPEN_MESSAGE_TIMEOUT_NANOS) {
             fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "No OPEN message arrived within 10 s"));
@@ -441,7 +351,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             context.wheel()
                     .schedule(
                             this,
-                            state == State.CONNECTED ? lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS : expiryNanos);
+                            state == State.CONNECTED
+                                    ? lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS
+                                    : access.getExpiryNanos());
         }
     }
 
@@ -471,7 +383,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 publishSelection(selection);
             }
         } else if (state == State.OPEN && message instanceof ClientMessage.RefreshToken refresh) {
-            handleRefresh(refresh.token());
+            access.handleRefresh(refresh.token());
         } else if (message instanceof ClientMessage.Ping ping) {
             handlePing(ping);
         } else {
@@ -488,7 +400,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     ConnectionLatency prepareLatency() {
         if (latency == null) {
-            latency = Objects.requireNonNull(stream)
+            latency = getStream()
                     .getLatency()
                     .addConnection(getGrant().user(), clientId, isEnabled(Feature.LATENCY_REPORTS));
         }
@@ -528,8 +440,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         hub.requireAdmission(documentId, open);
         state = State.OPENING;
         openRequest = open;
-        routeKey = open.routeKey();
-        needsMoveMessage = open.gatewayChoice() == GatewayChoice.UNSTATED;
+        routing.handleOpen(open);
         maxSchemaVersion = open.maxSchemaVersion();
         clientId = open.clientId();
         lastProgressNanos = lastReceiveNanos;
@@ -541,7 +452,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         if (state != State.OPENING) {
             return;
         }
-        adoptGrant(newGrant);
+        access.adoptGrant(newGrant);
         UserQuotas.Quota userQuota = context.quotas().getQuota(newGrant.user());
         userQuota.addConnection();
         quota = userQuota;
@@ -565,7 +476,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             editForwarder = new EditForwarder(
                     context,
                     this,
-                    Objects.requireNonNull(stream).getSubscription(),
+                    getStream().getSubscription(),
                     Objects.requireNonNull(quota),
                     getGrant().user(),
                     clientId);
@@ -573,44 +484,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return editForwarder;
     }
 
-    private void handleRefresh(String token) {
-        if (++pendingRefreshCount > MAX_PENDING_REFRESHES) {
-            throw new RefusalException(ErrorCode.RATE_LIMITED, "Too many REFRESH_TOKEN messages await an answer");
-        }
-        context.authenticator().authenticate(token, this::acceptRefresh, this::fail);
-    }
-
-    private void acceptRefresh(Grant newGrant) {
-        pendingRefreshCount--;
-        if (!newGrant.user().equals(getGrant().user())) {
-            throw new RefusalException(ErrorCode.FORBIDDEN, "A refreshed token must be for the same user");
-        }
-        String previousSide = getGrant().side();
-        adoptGrant(newGrant);
-        resumeClaims = resumeClaims == null ? null : resumeClaims.withGrant(newGrant);
-        renewResumeToken();
-        sendControl(
-                new ServerMessage.TokenAccepted(newGrant.role().getWireName(), getRemainingLifetimeMillis()).toBytes());
-        if (!newGrant.side().equals(previousSide)) {
-            Objects.requireNonNull(stream).getComments().announceComments(this);
-        }
-    }
-
-    /** Converts the expiry to monotonic time, so that a step of the wall clock does not affect open connections. */
-    private void adoptGrant(Grant newGrant) {
-        newGrant.requireRole(documentId, Role.VIEWER);
-        context.revocations().requireNotRevoked(newGrant, documentId);
-        grant = newGrant;
-        long lifetimeMillis = Math.min(context.authenticator().getRemainingMillis(newGrant), MAX_TOKEN_LIFETIME_MILLIS);
-        expiryNanos = context.loop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis);
-        context.wheel().schedule(this, expiryNanos);
-    }
-
     private void publishSelection(ClientMessage.SetPresence selection) {
         if (participant == null) {
-            Objects.requireNonNull(stream)
-                    .getPresence()
-                    .addConnection(connectionId, new Participant.Key(getUser(), clientId));
+            getStream().getPresence().addConnection(connectionId, new Participant.Key(getUser(), clientId));
         }
         participant = new Participant(
                 getGrant().user(),
@@ -620,15 +496,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 selection.seq(),
                 selection.anchor(),
                 selection.head());
-        Objects.requireNonNull(stream).getPresence().updateParticipant(participant);
-    }
-
-    private long getRemainingLifetimeMillis() {
-        return Math.max(
-                0, TimeUnit.NANOSECONDS.toMillis(expiryNanos - context.loop().getNanoTime()));
-    }
-
-    Grant getGrant() {
-        return Objects.requireNonNull(grant);
+        getStream().getPresence().updateParticipant(participant);
     }
 }

@@ -276,7 +276,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             // A client gets no route while its document is between owners.
             listReaders().stream()
                     .map(StreamReader::getSession)
-                    .filter(session -> poolId != previousPoolId || session.lacksRoute())
+                    .filter(session ->
+                            poolId != previousPoolId || session.getRouting().lacksRoute())
                     .forEach(hub::requestRoute);
         }
         endOutage();
@@ -314,7 +315,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         latency.handleEntries(entries, replicationMicros, readerCount);
         if (!entries.isEmpty()) {
             if (!isActive()) {
-                sessions.values().forEach(ClientSession::handleDocumentActive);
+                sessions.values().forEach(hub::requestWithheldRedirect);
             }
             activeUntilNanos = context.loop().getNanoTime() + ACTIVITY_NANOS;
         }

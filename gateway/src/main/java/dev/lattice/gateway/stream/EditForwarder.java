@@ -177,7 +177,7 @@ final class EditForwarder {
                 submit.originalsBytes() > 0
                         ? new Originals(
                                 Arrays.copyOfRange(bytes, originalsStart, declarationStart),
-                                session.findReadableVersions())
+                                session.getAccess().findReadableVersions())
                         : getEmptyOriginals(),
                 authorName,
                 submit.declarationBytes() > 0 && context.clusterLevel().isEnabled(Feature.DECLARATIONS)
@@ -188,7 +188,8 @@ final class EditForwarder {
     /** A version that the user could read on this connection is no secret later. */
     private Originals getEmptyOriginals() {
         if (emptyOriginals == Originals.NONE) {
-            emptyOriginals = new Originals(Originals.NONE.encoded(), session.findReadableVersions());
+            emptyOriginals =
+                    new Originals(Originals.NONE.encoded(), session.getAccess().findReadableVersions());
         }
         return emptyOriginals;
     }

@@ -71,19 +71,19 @@ public final class StreamHub {
 
     public void closeRevokedSessions() {
         sessions.stream()
-                .filter(ClientSession::isRevoked)
+                .filter(session -> session.getAccess().isRevoked())
                 .toList()
                 .forEach(session -> session.fail(RevocationList.createRefusal()));
     }
 
     /** Tries again to advise the clients for which there was no route. */
     public void sendMissingRoutes() {
-        sessions.stream().filter(ClientSession::lacksRoute).forEach(this::requestRoute);
+        sessions.stream().filter(session -> session.getRouting().lacksRoute()).forEach(this::requestRoute);
     }
 
     /** Gives every client a resume token with the current keys, because a connection can outlive several rotations. */
     public void renewResumeTokens() {
-        sessions.forEach(session -> moves.add(session::renewResumeToken));
+        sessions.forEach(session -> moves.add(session.getAccess()::renewResumeToken));
     }
 
     /** Returns the clients and the slow edits of a document, for an operator. */
@@ -143,7 +143,7 @@ public final class StreamHub {
             degradedMoves = new DegradedMoves<>(
                     context.loop(), sessions, ClientSession::isOpen, ClientSession::isInActiveDocument, session -> {
                         context.metrics().moves.increment();
-                        session.sendMove();
+                        session.getRouting().sendMove();
                     });
             degradedMoves.moveDueClients();
         }
@@ -173,16 +173,18 @@ public final class StreamHub {
 
     void requestMove(ClientSession session) {
         context.metrics().moves.increment();
-        moves.add(session::sendMove);
+        moves.add(session.getRouting()::sendMove);
     }
 
     void requestRoute(ClientSession session) {
-        moves.add(session::sendChangedRoute);
+        moves.add(session.getRouting()::sendChangedRoute);
     }
 
     /** Paces the handshakes that follow when many idle documents become active at once. */
-    void requestRedirect(ClientSession session) {
-        redirects.add(session::sendChangedRoute);
+    void requestWithheldRedirect(ClientSession session) {
+        if (session.getRouting().takeWithheldRedirect()) {
+            redirects.add(session.getRouting()::sendChangedRoute);
+        }
     }
 
     DocumentStream getOrOpenStream(String documentId) {

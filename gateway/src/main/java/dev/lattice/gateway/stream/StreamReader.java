@@ -248,8 +248,8 @@ final class StreamReader {
             snapshotOffset += part.part().length;
             if (snapshotOffset == part.totalBytes()) {
                 releaseSnapshot();
-                context.loop().execute(session::sendFirstRoute);
-                context.loop().execute(session::renewResumeToken);
+                context.loop().execute(session.getRouting()::sendFirstRoute);
+                context.loop().execute(session.getAccess()::renewResumeToken);
             }
             return part.toBytes();
         }
@@ -316,7 +316,7 @@ final class StreamReader {
         if (acceptsParts) {
             connection.send(message);
         } else {
-            session.sendReserved(message);
+            session.getOutput().sendReserved(message);
         }
     }
 
