@@ -8,6 +8,48 @@ servers:
 security:
   - bearerToken: []
 paths:
+  /v1/documents:
+    get:
+      operationId: listDocuments
+      summary: Lists the documents in order of ID. Needs the claim docPrefix, or doc=*.
+      x-required-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - { name: after, in: query, description: The next of the previous page., schema: { type: string } }
+        - { name: limit, in: query, description: At most 1000 take effect., schema: { type: integer, minimum: 1, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [documents]
+                properties:
+                  documents: { type: array, items: { $ref: "#/components/schemas/DocumentSummary" } }
+                  next: { type: string, description: Absent on the last page. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Reads the documents that have changed after a cursor. Needs the claim docPrefix, or doc=*.
+      x-required-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - { name: cursor, in: query, description: From the previous page. Without it the feed starts with every document., schema: { type: string } }
+        - { name: limit, in: query, description: At most 1000 take effect., schema: { type: integer, minimum: 1, default: 1000 } }
+      responses:
+        "200":
+          description: One page, which is empty once the consumer is current.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, cursor]
+                properties:
+                  changes: { type: array, items: { $ref: "#/components/schemas/DocumentSummary" } }
+                  cursor: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
@@ -720,6 +762,11 @@ components:
         backup or a forced recovery, an edit, restore, freeze, version name or new thread without it gets generation_required, also on newer documents.
       schema: { type: integer, format: int64, minimum: 1 }
     CommentId: { name: commentId, in: path, required: true, schema: { type: string, pattern: "^[1-9][0-9]{0,17}$" } }
+    Prefix:
+      name: prefix
+      in: query
+      description: The start of the IDs. It is narrowed to the token's docPrefix.
+      schema: { type: string }
     VersionSeq:
       name: seq
       in: query
@@ -797,6 +844,14 @@ components:
         properties:
           user: { type: string }
           content: { $ref: "#/components/schemas/Delta" }
+    DocumentSummary:
+      type: object
+      required: [id, seq, deleted, frozen]
+      properties:
+        id: { type: string }
+        seq: { $ref: "#/components/schemas/Seq" }
+        deleted: { type: boolean }
+        frozen: { type: boolean }
     Omissions:
       type: array
       description: What an import did not keep, most serious first. docx.md lists the codes.

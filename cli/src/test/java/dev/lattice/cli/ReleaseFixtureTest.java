@@ -14,8 +14,10 @@ import dev.lattice.protocol.FeatureLevel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -51,11 +53,21 @@ class ReleaseFixtureTest {
             assertStoredContent(cluster);
             assertThat(cluster.readText("journaled")).isEqualTo("Not yet applied\n");
 
+            assertThat(cluster.sendRequest("GET", "/v1/changes", "")
+                            .body()
+                            .path("code")
+                            .asText())
+                    .isEqualTo("feature_disabled");
             cluster.runAdmin("raise-level", String.valueOf(FeatureLevel.HIGHEST))
                     .assertSuccess("The feature level is " + FeatureLevel.HIGHEST);
 
             assertStoredContent(cluster);
+            String cursor = assertCatalog(cluster);
             assertEditable(cluster);
+            assertThat(cluster.sendRequest("GET", "/v1/changes?cursor=" + cursor, "")
+                            .body()
+                            .findValuesAsText("id"))
+                    .containsExactlyInAnyOrder("contract", "typed", "large", "conflict");
             cluster.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
         }
     }
@@ -67,7 +79,12 @@ class ReleaseFixtureTest {
             cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 6 documents");
 
             assertStoredContent(cluster);
+            String cursor = assertCatalog(cluster);
             assertEditable(cluster);
+            assertThat(cluster.sendRequest("GET", "/v1/changes?cursor=" + cursor, "")
+                            .body()
+                            .findValuesAsText("id"))
+                    .containsExactlyInAnyOrder("contract", "typed", "large", "conflict");
             cluster.runAdmin("verify").assertSuccess("VERIFIED: 6 documents");
         }
     }
@@ -101,6 +118,30 @@ class ReleaseFixtureTest {
         assertThat(readWithOldToken(cluster, "former", "typed")).contains("token_revoked");
         assertThat(readWithOldToken(cluster, "guest", "contract")).contains("token_revoked");
         assertThat(readWithOldToken(cluster, "guest", "frozen")).contains("Signed");
+    }
+
+    /** Returns a current cursor of the change feed. */
+    private static String assertCatalog(TestCluster cluster) throws Exception {
+        // A gateway learns of a new level shortly after the command.
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (cluster.sendRequest("GET", "/v1/documents", "").status() == 409 && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(50);
+        }
+        List<String> documentIds =
+                cluster.sendRequest("GET", "/v1/documents", "").body().findValuesAsText("id");
+        assertThat(documentIds)
+                .contains("conflict", "contract", "frozen", "large", "typed")
+                .doesNotContain("deleted");
+        List<String> changedIds = new ArrayList<>();
+        String cursor = "";
+        JsonNode page;
+        do {
+            page = cluster.sendRequest("GET", "/v1/changes?cursor=" + cursor, "")
+                    .body();
+            cursor = page.get("cursor").asText();
+        } while (changedIds.addAll(page.findValuesAsText("id")));
+        assertThat(changedIds).containsAll(documentIds).contains("deleted").hasSize(documentIds.size() + 1);
+        return cursor;
     }
 
     private static void assertEditable(TestCluster cluster) throws Exception {

@@ -4,6 +4,7 @@ import dev.lattice.gateway.auth.Authenticator;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
+import dev.lattice.gateway.catalog.Catalog;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.latency.LatencyMonitor;
 import dev.lattice.gateway.routing.ClientRoutes;
@@ -30,6 +31,7 @@ public final class GatewayCore {
     private final TimerWheel wheel;
     private final ShardRouter router;
     private final RequestClient requests;
+    private final Catalog catalog;
     private final ClusterClock clock;
     private final ClusterLevel clusterLevel;
     private final Authenticator authenticator;
@@ -44,11 +46,12 @@ public final class GatewayCore {
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
         loop = environment.loop();
-        clusterLevel = environment.network().getClusterLevel();
         wheel = new TimerWheel(loop);
         GatewayIdentity identity = settings.identity();
         router = new ShardRouter(loop, environment.network(), identity, settings.sequencerAddresses());
         requests = new RequestClient(loop, environment.network(), router);
+        catalog = new Catalog(loop, environment.network(), requests);
+        clusterLevel = environment.network().getClusterLevel();
         clock = new ClusterClock(loop, router, environment.metrics().clockSkewMillis::set);
         authenticator = new Authenticator(loop, clock, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
@@ -136,6 +139,10 @@ public final class GatewayCore {
 
     public RequestClient getRequests() {
         return requests;
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
     }
 
     public ClusterLevel getClusterLevel() {

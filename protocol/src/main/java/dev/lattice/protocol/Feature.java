@@ -18,6 +18,8 @@ public enum Feature {
     PRESENCE_LISTS(3),
     /** EDITS leaves the heartbeat interval as it is. */
     STABLE_HEARTBEAT_INTERVAL(3),
+    /** Listing and the change feed. A replica of a lower level does not store the log index of a change. */
+    CATALOG(5),
     /** An owner lets other sequencers witness the commits that a replica lacks. */
     DELEGATED_WITNESSES(5),
     /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */

@@ -3,6 +3,9 @@ package dev.lattice.sequencer;
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.OwnershipListener;
 import dev.lattice.log.ReplicatedLog;
+import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
+import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.ReplicationStatus;
 import dev.lattice.runtime.EventLoop;
@@ -207,6 +210,8 @@ final class FakeLog implements ReplicatedLog {
     private void applyEntries(int lastIndex) {
         var batch = new WriteBatch();
         new DocumentApplier().applyEntries(0, entries.subList(appliedIndex, lastIndex), store, batch);
+        StoreFormat.putAppliedPrefix(
+                batch, 0, new LogPrefix(new LogPosition(epoch, lastIndex), LogPrefix.UNKNOWN_CHECKSUM));
         store.write(batch, true);
         appliedIndex = lastIndex;
         loop.schedule(10_000_000, () -> {

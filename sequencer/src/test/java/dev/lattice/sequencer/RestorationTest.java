@@ -120,7 +120,7 @@ class RestorationTest {
         fixture.runForMillis(2000);
     }
 
-    private static AdminRequest.RestorePart createBackup() {
+    static AdminRequest.RestorePart createBackup() {
         var source = new SequencerFixture(2, SequencerSettings.DEFAULT);
         source.gateway.createDocument(DOCUMENT_ID, "restored\n");
         source.runForMillis(2000);

@@ -40,6 +40,9 @@ final class ClusterRun {
     final Workload workload;
     final FaultInjector faults;
 
+    /** Whether {@link #start} adds consumers of the change feed. */
+    boolean hasBackend;
+
     ClusterRun(ScheduleContext context, ScheduleSettings settings) {
         this.context = context;
         cluster = new SimulatedCluster(context, settings);
@@ -54,6 +57,9 @@ final class ClusterRun {
         waitUntil("cluster creation", REPAIR_TIMEOUT, cluster::isHealthy);
         workload.start();
         waitForUsers();
+        if (hasBackend) {
+            workload.startBackend();
+        }
         cluster.getSequencers().forEach(SequencerHost::takeBackup);
     }
 
@@ -88,7 +94,21 @@ final class ClusterRun {
         }
         waitUntil("the expiry of abandoned uploads", REPAIR_TIMEOUT, this::areUploadsExpired);
         waitForRoutes();
+        if (hasBackend) {
+            checkFeeds();
+        }
         checkBackgroundFailures();
+    }
+
+    private void checkFeeds() {
+        cluster.raiseFeatureLevel();
+        long startNanos = context.getNanoTime();
+        workload.drainFeeds();
+        waitUntil(
+                "the consumers of the change feed",
+                USER_RECOVERY_TIMEOUT,
+                () -> workload.areFeedsCurrentAsOf(startNanos));
+        workload.checkFeeds();
     }
 
     /** A gateway on probation refuses the clients that return to it, so their time starts when no gateway is degraded. */

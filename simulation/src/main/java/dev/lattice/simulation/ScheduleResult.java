@@ -19,6 +19,9 @@ record ScheduleResult(
         long simulatedNanos,
         int fingerprint,
         SortedMap<String, Long> pathCounts) {
+    /** From this seed on, a backend follows the change feed. Lower seeds keep the schedules that tests name. */
+    static final long FIRST_BACKEND_SEED = 1_000_000_000;
+
     private static final int SEEDS_PER_SINGLE_FAULT_SCHEDULE = 4;
     private static final int SEEDS_PER_ROLLBACK_SCHEDULE = 16;
     private static final int COORDINATOR_ROLLBACK_REMAINDER = 7;
@@ -39,6 +42,7 @@ record ScheduleResult(
                 singleFault || rollback
                         ? ScheduleSettings.pickRealisticSettings(random, deployment)
                         : ScheduleSettings.pickStressSettings(random, deployment));
+        run.hasBackend = seed >= FIRST_BACKEND_SEED;
         Throwable failure = null;
         try {
             if (singleFault) {

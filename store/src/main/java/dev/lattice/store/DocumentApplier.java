@@ -138,7 +138,7 @@ public final class DocumentApplier implements EntryApplier {
                     : new MutationOverlay(store, mutations.subList(firstMutationIndex, mutations.size()));
             int endIndex = startIndex + 1;
             if (records.get(startIndex).record() instanceof LogRecord.Restoration part) {
-                applyRestoration(shard, part, values, batch);
+                applyRestoration(shard, part, records.get(startIndex).logIndex(), values, batch);
             } else {
                 while (endIndex < records.size()
                         && !(records.get(endIndex).record() instanceof LogRecord.Restoration)) {
@@ -152,8 +152,9 @@ public final class DocumentApplier implements EntryApplier {
     }
 
     private static void applyRestoration(
-            int shard, LogRecord.Restoration part, KeyValueReader store, WriteBatch batch) {
+            int shard, LogRecord.Restoration part, long logIndex, KeyValueReader store, WriteBatch batch) {
         var keys = new DocumentKeys(shard, part.documentId());
+        byte[] metadata = null;
         for (KeyValueReader.KeyValue value : part.values()) {
             // Values arrive in key order, so the metadata precedes the restored document's own parts.
             if (DocumentKeys.isMetadata(value.key())
@@ -161,9 +162,14 @@ public final class DocumentApplier implements EntryApplier {
                 keys.deleteOtherParts(batch, null);
                 new UploadIndex(shard).deleteUpload(batch, part.documentId());
             }
+            metadata = DocumentKeys.isMetadata(value.key()) ? value.value() : metadata;
             batch.put(keys.addPrefix(value.key()), value.value());
         }
         if (part.last()) {
+            metadata = metadata == null ? store.get(keys.createMetadataKey()) : metadata;
+            if (metadata != null) {
+                batch.put(keys.createMetadataKey(), DocumentMetadata.replaceChangeIndex(metadata, logIndex));
+            }
             batch.delete(keys.createRestoringKey());
         } else {
             batch.put(keys.createRestoringKey(), StoredFormat.encodeValue(writer -> {}));
@@ -190,6 +196,7 @@ public final class DocumentApplier implements EntryApplier {
         private String stopCause = "";
         private DocumentHead head;
         private SnapshotSchedule schedule;
+        private long changeIndex;
 
         DocumentUpdate(
                 int shard, String documentId, KeyValueReader store, WriteBatch batch, boolean isDamageTolerated) {
@@ -203,6 +210,7 @@ public final class DocumentApplier implements EntryApplier {
             hadStagedParts = metadata.hasStagedParts();
             head = metadata.head();
             schedule = metadata.schedule();
+            changeIndex = metadata.changeIndex();
         }
 
         void applyRecords(List<DecodedRecord> records) {
@@ -211,7 +219,13 @@ public final class DocumentApplier implements EntryApplier {
             } else {
                 writeRecords(records);
             }
-            var metadata = new DocumentMetadata(head, schedule);
+            for (int index = records.size() - 1; index >= 0; index--) {
+                if (records.get(index).record().isChange()) {
+                    changeIndex = records.get(index).logIndex();
+                    break;
+                }
+            }
+            var metadata = new DocumentMetadata(head, schedule, changeIndex);
             if (metadata.hasStagedParts()) {
                 indexUpload(records);
             } else if (hadStagedParts) {

@@ -25,6 +25,15 @@ public sealed interface LogRecord {
         return null;
     }
 
+    /** Returns whether the change feed reports this record's document. */
+    default boolean isChange() {
+        return this instanceof Edit
+                || this instanceof Creation
+                || this instanceof Freeze
+                || this instanceof Deletion
+                || (this instanceof Restoration part && part.last());
+    }
+
     /** Throws {@link MalformedDataException} only if {@code payload} names no document. */
     static LogRecord decode(byte[] payload) {
         // Every format version keeps this header.
@@ -354,7 +363,7 @@ public sealed interface LogRecord {
         }
     }
 
-    /** Every later attempt of {@code requestKey} gets {@code response}. The document need not exist. */
+    /** Every later attempt of {@code requestKey} gets {@code response}: a refusal, or a feed cursor. The document need not exist. */
     record RequestRefusal(String documentId, RequestKey requestKey, DocumentResponse response) implements LogRecord {
         private static final int KIND = 32;
 

@@ -29,7 +29,7 @@ final class LostMetadata {
                 Schema.INITIAL_VERSION,
                 stored.head().stopped(),
                 stored.head().hasComments());
-        return new DocumentMetadata(head, rebuildSchedule(store, keys));
+        return new DocumentMetadata(head, rebuildSchedule(store, keys), stored.changeIndex());
     }
 
     private static ConflictState rebuildConflictState(ConflictState stored, KeyValueReader store, DocumentKeys keys) {

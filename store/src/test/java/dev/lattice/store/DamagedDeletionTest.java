@@ -33,7 +33,8 @@ class DamagedDeletionTest {
         }
         var metadata = new DocumentMetadata(
                 DocumentHead.ABSENT.applyRecord(new LogRecord.Creation("contract-20", 1, new byte[1])),
-                SnapshotSchedule.INITIAL);
+                SnapshotSchedule.INITIAL,
+                0);
         store.write(batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(metadata)), true);
         var deletion = new WriteBatch();
         applier.applyDespiteDamage(

@@ -101,7 +101,8 @@ class TombstoneSalvageTest {
             var keys = new DocumentKeys(0, createId(index));
             var metadata = new DocumentMetadata(
                     DocumentHead.ABSENT.applyRecord(new LogRecord.Creation(createId(index), 1, new byte[1])),
-                    SnapshotSchedule.INITIAL);
+                    SnapshotSchedule.INITIAL,
+                    0);
             batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(metadata))
                     .put(keys.createSnapshotKey(1), createContent(index, contentBytes));
         }

@@ -31,7 +31,11 @@ public final class TokenCommand implements Callable<Integer> {
     @Option(names = "--name", description = "The name that other editors see. Default: --user.")
     private @Nullable String displayName;
 
-    @Option(names = "--document", required = true, paramLabel = "ID_OR_*", description = "The document, or * for all.")
+    @Option(
+            names = "--document",
+            required = true,
+            paramLabel = "ID_OR_*",
+            description = "The document, PREFIX* for the IDs with a prefix, or * for all.")
     private String documentId;
 
     @Option(names = "--role", required = true, description = "viewer, commenter, suggester, editor or admin.")
@@ -52,9 +56,9 @@ public final class TokenCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (!documentId.equals("*") && !Limits.isValidDocumentId(documentId)) {
+        if (!documentId.equals("*") && !Limits.isValidDocumentId(documentId.replaceFirst("\\*$", ""))) {
             throw new IllegalArgumentException(
-                    "--document must be * or 1 to 128 characters of A-Z a-z 0-9 _ . : - that start with a letter or digit");
+                    "--document must be *, or 1 to 128 characters of A-Z a-z 0-9 _ . : - that start with a letter or digit and may be followed by *");
         }
         byte[] secret = tokenOptions.secretFile == null
                 ? LocalCluster.open(dataDirectory).getTokenSecret()

@@ -133,13 +133,30 @@ public final class JwtVerifier implements TokenVerifier {
         return new Grant(
                 user,
                 name == null || name.isEmpty() ? user : requireText(TokenClaims.NAME, name),
-                requireText(TokenClaims.DOCUMENT, claims.getStringClaim(TokenClaims.DOCUMENT)),
+                readScope(claims),
                 role,
                 Boolean.TRUE.equals(claims.getBooleanClaim(TokenClaims.HISTORY)),
                 toEpochMillis(claims.getExpirationTime()),
                 toEpochMillis(claims.getIssueTime()),
                 toEpochMillis(claims.getNotBeforeTime()),
                 side == null ? CommentThread.SHARED : requireText(TokenClaims.SIDE, side));
+    }
+
+    private static String readScope(JWTClaimsSet claims) throws ParseException, BadJWTException {
+        String documentId = claims.getStringClaim(TokenClaims.DOCUMENT);
+        String prefix = claims.getStringClaim(TokenClaims.DOCUMENT_PREFIX);
+        if (prefix == null) {
+            String scope = requireText(TokenClaims.DOCUMENT, documentId);
+            if (scope.endsWith(Grant.WILDCARD) && !scope.equals(Grant.ALL_DOCUMENTS)) {
+                throw new BadJWTException("claim doc must be a document ID or *; use docPrefix for a prefix");
+            }
+            return scope;
+        }
+        // An empty prefix, as from an unset variable, would cover every tenant.
+        if (documentId != null || !Limits.isValidDocumentId(prefix)) {
+            throw new BadJWTException("claim docPrefix must have the form of a document ID, and excludes claim doc");
+        }
+        return prefix + Grant.WILDCARD;
     }
 
     private static long toEpochMillis(@Nullable Date time) {

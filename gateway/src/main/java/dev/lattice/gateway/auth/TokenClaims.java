@@ -4,6 +4,7 @@ package dev.lattice.gateway.auth;
 final class TokenClaims {
     static final String NAME = "name";
     static final String DOCUMENT = "doc";
+    static final String DOCUMENT_PREFIX = "docPrefix";
     static final String ROLE = "role";
     static final String HISTORY = "history";
     static final String SIDE = "side";

@@ -9,6 +9,7 @@ import com.nimbusds.jwt.SignedJWT;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Signs the HS256 tokens that {@link JwtVerifier#forSecret} accepts. Thread-safe. */
@@ -23,22 +24,22 @@ public final class TokenIssuer {
         this.audience = audience;
     }
 
-    /** @param documentId one document, or {@link Grant#ALL_DOCUMENTS} */
-    public String issueToken(
-            String user, String name, String documentId, Role role, boolean history, Duration lifetime) {
-        return issueToken(user, name, documentId, role, history, lifetime, null);
+    /** @param scope as in {@link Grant} */
+    public String issueToken(String user, String name, String scope, Role role, boolean history, Duration lifetime) {
+        return issueToken(user, name, scope, role, history, lifetime, null);
     }
 
     /** A null {@code side} omits that claim. */
     public String issueToken(
             String user,
             String name,
-            String documentId,
+            String scope,
             Role role,
             boolean history,
             Duration lifetime,
             @Nullable String side) {
         Instant now = Instant.now();
+        Optional<String> prefix = Grant.findPrefix(scope).filter(text -> !text.isEmpty());
         JWTClaimsSet claims = new JWTClaimsSet.Builder()
                 .issuer(issuer)
                 .audience(audience)
@@ -46,7 +47,7 @@ public final class TokenIssuer {
                 .issueTime(Date.from(now))
                 .expirationTime(Date.from(now.plus(lifetime)))
                 .claim(TokenClaims.NAME, name)
-                .claim(TokenClaims.DOCUMENT, documentId)
+                .claim(prefix.isPresent() ? TokenClaims.DOCUMENT_PREFIX : TokenClaims.DOCUMENT, prefix.orElse(scope))
                 .claim(TokenClaims.ROLE, role.getWireName())
                 .claim(TokenClaims.HISTORY, history)
                 .claim(TokenClaims.SIDE, side)

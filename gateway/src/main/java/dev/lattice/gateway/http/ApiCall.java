@@ -6,6 +6,7 @@ import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RequestKey;
@@ -46,6 +47,7 @@ public final class ApiCall {
 
     private static final long BUSY_TIMEOUT_MILLIS = 5_000;
 
+    private final GatewayCore core;
     private final RequestClient requests;
     private final ClusterLevel clusterLevel;
     private final ResumeTokens resumeTokens;
@@ -71,6 +73,7 @@ public final class ApiCall {
             ApiRequest request,
             ByteChunks body,
             Job job) {
+        this.core = core;
         this.requests = core.getRequests();
         this.clusterLevel = core.getClusterLevel();
         this.resumeTokens = core.getResumeTokens();
@@ -89,6 +92,24 @@ public final class ApiCall {
 
     boolean isEnabled(Feature feature) {
         return clusterLevel.isEnabled(feature);
+    }
+
+    GatewayCore getCore() {
+        return core;
+    }
+
+    Job getJob() {
+        return job;
+    }
+
+    /** Throws {@code FEATURE_DISABLED} while the cluster's level is too low for {@code feature}. */
+    void requireFeature(Feature feature) {
+        if (!isEnabled(feature)) {
+            throw new RefusalException(
+                    ErrorCode.FEATURE_DISABLED,
+                    "This request needs a higher feature level than the cluster's level=%d; see lattice admin raise-level"
+                            .formatted(clusterLevel.getLevel()));
+        }
     }
 
     private boolean hasIdempotencyKey() {

@@ -40,6 +40,11 @@ public record ApiRoute(
         return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, allNames);
     }
 
+    /** Returns whether the handler limits its answer to the token's documents. */
+    boolean isPrefixQuery() {
+        return queryParameters.contains("prefix");
+    }
+
     /** Ignoring a misspelled parameter would answer another question than the caller asked. */
     void requireKnownParameters(Set<String> names) {
         for (String name : names) {

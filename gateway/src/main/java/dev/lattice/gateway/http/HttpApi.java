@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi {
     /** Every route. A test compares them with docs/openapi.yaml. */
     public static final List<ApiRoute> ROUTES = Stream.of(
+                    CatalogRoutes.ROUTES,
                     DocumentRoutes.ROUTES,
                     DocxRoutes.ROUTES,
                     HistoryRoutes.ROUTES,
@@ -135,7 +136,7 @@ public final class HttpApi {
                 .authenticate(
                         readBearerToken(request.authorization()),
                         grant -> {
-                            grant.requireRole(documentId, route.requiredRole());
+                            grant.requireRole(route.isPrefixQuery() ? grant.scope() : documentId, route.requiredRole());
                             core.getRevocations().requireNotRevoked(grant, documentId);
                             onAdmitted.accept(new Admission(route, parameters, request, grant));
                         },

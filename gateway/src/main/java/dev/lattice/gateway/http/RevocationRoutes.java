@@ -29,7 +29,7 @@ final class RevocationRoutes {
 
     private static CompletableFuture<ApiResponse> revokeTokens(ApiCall call) {
         Grant grant = call.getGrant();
-        String requester = grant.documentId().equals(Grant.ALL_DOCUMENTS) ? StoredRevocation.OPERATOR : grant.user();
+        String requester = grant.scope().equals(Grant.ALL_DOCUMENTS) ? StoredRevocation.OPERATOR : grant.user();
         return call.parseBody(RevocationRoutes::parseUser)
                 .thenCompose(user -> call.requestOwner(
                         new DocumentRequest.Revoke(

@@ -50,6 +50,9 @@ public final class RequestClient {
         long startNanos;
         int shard;
 
+        /** Whether {@link #shard} selects the sequencer, instead of {@link #documentId}. */
+        boolean hasFixedShard;
+
         @Nullable
         RequestLink link;
 
@@ -128,6 +131,35 @@ public final class RequestClient {
         send(Job.createUnmetered(Job.NO_USER), documentId, request, () -> false, callback);
     }
 
+    /** Sends a request about all documents to whichever sequencer serves {@code shard}, once. */
+    public void sendToShard(Job job, int shard, DocumentRequest request, Consumer<DocumentResponse> callback) {
+        var call = new Call(job, "*", request, () -> false, callback);
+        call.shard = shard;
+        call.hasFixedShard = true;
+        startCall(call);
+    }
+
+    /** Returns 0 until the first shard map arrives. */
+    public int getShardCount() {
+        return router.getShardCount();
+    }
+
+    /** Returns the shards of each responsive owner, in ascending order. */
+    public List<List<Integer>> groupShardsByOwner() {
+        Map<SequencerLink, List<Integer>> shardsByOwner = new LinkedHashMap<>();
+        for (int shard = 0; shard < router.getShardCount(); shard++) {
+            SequencerLink owner = router.getServingLink(shard);
+            if (owner != null && owner.isResponsive()) {
+                shardsByOwner.computeIfAbsent(owner, key -> new ArrayList<>()).add(shard);
+            }
+        }
+        return List.copyOf(shardsByOwner.values());
+    }
+
+    private int getHomeShard(Call call) {
+        return call.hasFixedShard ? call.shard : router.getShard(call.documentId);
+    }
+
     private void startCall(Call call) {
         if (calls.size() >= MAX_PENDING_REQUESTS) {
             loop.execute(() -> complete(
@@ -139,7 +171,7 @@ public final class RequestClient {
             return;
         }
         call.startNanos = loop.getNanoTime();
-        call.shard = router.getShard(call.documentId);
+        call.shard = getHomeShard(call);
         calls.add(call);
         transmitIfPossible(call);
     }
@@ -328,7 +360,7 @@ public final class RequestClient {
                         link.close();
                         completeAsUnavailable(call);
                     }
-                } else if (ageNanos >= FAILOVER_TIMEOUT_NANOS || router.isCutOff(router.getShard(call.documentId))) {
+                } else if (ageNanos >= FAILOVER_TIMEOUT_NANOS || router.isCutOff(getHomeShard(call))) {
                     completeAsUnavailable(call);
                 } else {
                     transmitIfPossible(call);

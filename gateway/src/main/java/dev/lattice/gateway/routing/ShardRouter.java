@@ -113,6 +113,10 @@ public final class ShardRouter {
         listeners.add(listener);
     }
 
+    int getShardCount() {
+        return routes == null ? 0 : routes.getShardCount();
+    }
+
     int getShard(String documentId) {
         return routes == null ? UNKNOWN_SHARD : ClusterConfig.getShard(documentId, routes.getShardCount());
     }

@@ -102,6 +102,21 @@ class JwtVerifierTest {
     }
 
     @Test
+    void acceptsPrefixOnlyAsNonEmptyClaimOfItsOwn() throws JOSEException {
+        Grant grant = verifier.verifyToken(
+                signWithSecret(createClaims().claim("doc", null).claim("docPrefix", "acme:"), SECRET));
+
+        assertThat(grant.restrictPrefix("")).isEqualTo("acme:");
+        for (JWTClaimsSet.Builder claims : List.of(
+                createClaims().claim("docPrefix", "acme:"),
+                createClaims().claim("doc", "acme:*"),
+                createClaims().claim("doc", null).claim("docPrefix", ""),
+                createClaims().claim("doc", null).claim("docPrefix", "*"))) {
+            assertRefused(verifier, signWithSecret(claims, SECRET), ErrorCode.INVALID_TOKEN);
+        }
+    }
+
+    @Test
     void readsClaimsOfIssuedToken() {
         String token = new TokenIssuer(SECRET, "issuer", "audience")
                 .issueToken("alice", "Ålice", "deal-42", Role.EDITOR, true, Duration.ofHours(1));

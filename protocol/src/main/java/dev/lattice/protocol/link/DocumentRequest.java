@@ -45,6 +45,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                         Author.readAppendedName(fields),
                         fields.hasRemaining() ? fields.readVarint() : 0);
             case ReadPlacement.TYPE -> new ReadPlacement();
+            case Catalog.TYPE -> new Catalog(CatalogRequest.readFrom(fields));
             case FindVersion.TYPE -> new FindVersion(fields.readVarint());
             case ListVersions.TYPE ->
                 new ListVersions(fields.readVarint(), fields.readVarint32(), fields.readBoolean());
@@ -243,6 +244,21 @@ public sealed interface DocumentRequest extends TypedMessage {
                         .writeField(writer)
                         .writeString(authorName);
             }
+        }
+    }
+
+    /** Answered by {@code Catalog}. */
+    record Catalog(CatalogRequest request) implements DocumentRequest {
+        public static final int TYPE = 80;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            request.writeTo(writer);
         }
     }
 

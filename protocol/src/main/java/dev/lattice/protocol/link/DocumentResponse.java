@@ -67,6 +67,7 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readVarint(),
                         fields.readString(),
                         fields.readList(ByteReader::readString));
+            case Catalog.TYPE -> new Catalog(CatalogResponse.readFrom(fields));
             case Authors.TYPE -> new Authors(fields.readList(Author::readFrom));
             case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
             case Redline.TYPE -> new Redline(fields.readVarint(), ByteChunks.wrap(fields.readBytes()));
@@ -182,6 +183,21 @@ public sealed interface DocumentResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(generation).writeVarint(firstSeq).writeList(entries, ByteWriter::writeBytes);
+        }
+    }
+
+    /** The answer to a {@link CatalogRequest}. */
+    record Catalog(CatalogResponse response) implements DocumentResponse {
+        public static final int TYPE = 80;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            response.writeTo(writer);
         }
     }
 

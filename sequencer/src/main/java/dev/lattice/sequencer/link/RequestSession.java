@@ -103,6 +103,8 @@ public final class RequestSession implements LinkListener {
             startRead(documentId, respond, reads -> reads.readEntries(read.afterSeq(), read.maxCount()));
         } else if (request instanceof DocumentRequest.ReadPlacement) {
             startRead(documentId, respond, ReadRequest::readPlacement);
+        } else if (request instanceof DocumentRequest.Catalog catalog) {
+            CatalogRequests.handleRequest(context.shards(), documentId, catalog.request(), respond);
         } else if (request instanceof DocumentRequest.FindVersion find) {
             startHistoryRead(
                     documentId,

@@ -5,6 +5,7 @@ import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.store.AttachedProvenances;
+import dev.lattice.store.CatalogScan;
 import dev.lattice.store.ConflictState;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.DocumentVersion;
@@ -82,6 +83,8 @@ public final class DocumentLog {
     private int uncommittedCount;
     /** Set by the shard at each commit. */
     long replicationNanos;
+
+    ChangedDocuments.@Nullable Change recentChange;
 
     private long uncommittedBytes;
     private boolean hasUnannouncedCommit;
@@ -352,6 +355,17 @@ public final class DocumentLog {
                     openWaiters = null;
                     waiters.forEach(each -> each.onFailure().accept(failure));
                 });
+    }
+
+    /** Returns what a listing needs besides the store, or null while a part of a restore is unapplied. */
+    CatalogScan.@Nullable RecentDocument describeCommittedState() {
+        if (committedHead != null && !restoring) {
+            return new CatalogScan.RecentDocument(documentId, committedHead, List.of());
+        }
+        List<LogRecord> records = overlay.copyRecords();
+        return records.stream().anyMatch(LogRecord.Restoration.class::isInstance)
+                ? null
+                : new CatalogScan.RecentDocument(documentId, null, records);
     }
 
     /** Adds a record that an earlier owner appended. Called before the document is opened. */

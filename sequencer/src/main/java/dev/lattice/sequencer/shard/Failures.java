@@ -34,6 +34,12 @@ public final class Failures {
         return createPermanent(ErrorCode.DOCUMENT_DELETED, "Document " + documentId + " was deleted");
     }
 
+    public static Failure createExpiredCursor() {
+        return createPermanent(
+                ErrorCode.CURSOR_EXPIRED,
+                "The cursor precedes a restore or a forced recovery; start again without a cursor");
+    }
+
     static Failure createRestoring(String documentId) {
         return new Failure(ErrorCode.UNAVAILABLE, "Document " + documentId + " is being restored", ERROR_RETRY_MILLIS);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One shard during one epoch. Routes the log's commit and apply positions to the documents that they affect. */
 final class ServedShard {
@@ -24,6 +25,8 @@ final class ServedShard {
     final long epoch;
     final long recoveryEpoch;
     final ShardStore store;
+    final ChangedDocuments recentChanges;
+    final IdCache.ShardIds cachedIds = new IdCache.ShardIds();
 
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
@@ -43,10 +46,19 @@ final class ServedShard {
         this.startNanos = node.loop.getNanoTime();
         this.recoveryEpoch = node.log.getRecoveryEpoch(shard);
         this.uploadSweeper = new UploadSweeper(this);
+        this.commitIndex = node.log.getCommitIndex(shard);
+        this.recentChanges = new ChangedDocuments(
+                node.getShardCount(),
+                unappliedEntries.isEmpty()
+                        ? commitIndex
+                        : unappliedEntries.get(0).index() - 1);
         for (LogEntry entry : unappliedEntries) {
             LogRecord record = LogRecord.decode(entry.payload());
             DocumentLog document = getDocument(record.documentId());
             document.inheritRecord(record);
+            if (record.isChange()) {
+                recentChanges.recordChange(document, entry.index());
+            }
             unappliedRecords.add(new AppendedRecord(entry.index(), document, record, 0));
         }
         // The previous owner may not have delivered these. The task runs after gateways have been sent the route.
@@ -56,6 +68,11 @@ final class ServedShard {
 
     DocumentLog getDocument(String documentId) {
         return documents.computeIfAbsent(documentId, key -> new DocumentLog(this, key));
+    }
+
+    @Nullable
+    DocumentLog findOpenDocument(String documentId) {
+        return documents.get(documentId);
     }
 
     int getDocumentCount() {
@@ -87,6 +104,12 @@ final class ServedShard {
         while (!uncommittedRecords.isEmpty() && uncommittedRecords.element().index() <= commitIndex) {
             AppendedRecord appended = uncommittedRecords.remove();
             unappliedRecords.add(appended);
+            if (appended.record().isChange()) {
+                recentChanges.recordChange(appended.document(), appended.index());
+                if (!(appended.record() instanceof LogRecord.Edit)) {
+                    cachedIds.addId(appended.document().getDocumentId());
+                }
+            }
             node.metrics.recordCommit(nowNanos - appended.appendedAtNanos());
             if (appended.document().commitRecord(appended.record())) {
                 long appendNanos = appended.appendedAtNanos();
@@ -107,6 +130,7 @@ final class ServedShard {
     }
 
     void handleApply(long appliedIndex) {
+        recentChanges.handleApply(appliedIndex);
         while (!unappliedRecords.isEmpty() && unappliedRecords.element().index() <= appliedIndex) {
             unappliedRecords.remove().document().dropAppliedRecord();
         }

@@ -34,6 +34,7 @@ public final class ServedShards {
     final ClusterConfig config;
     final SequencerSettings settings;
     final StandbyDocuments standbyDocuments;
+    final IdCache idCache = new IdCache(this);
     final MemoryBudget budget;
     final StallMeter stalls;
     private final StampClock stampClock;
@@ -244,6 +245,12 @@ public final class ServedShards {
                                     onFailure);
                 },
                 onFailure);
+    }
+
+    /** Returns {@code shard} if this node serves it and holds its lease. */
+    @Nullable
+    ServedShard findLeasedShard(int shard) {
+        return shard < shards.length && shards[shard] != null && log.hasQuorum(shard) ? shards[shard] : null;
     }
 
     TaskQueue getTaskQueue(TaskClass taskClass) {

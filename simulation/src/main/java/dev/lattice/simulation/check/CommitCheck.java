@@ -128,6 +128,10 @@ public final class CommitCheck {
         return minCopyCounts.containsKey(shard);
     }
 
+    public boolean hasRecoveredShard() {
+        return !minCopyCounts.isEmpty();
+    }
+
     /** Returns whether the highest epoch that was served is that of {@code record}, and of no other record. */
     public boolean isLatestServed(ShardRecord record) {
         return highestServedEpochs.getOrDefault(record.shard(), 0L) == record.epoch()

@@ -5,8 +5,10 @@ import dev.lattice.gateway.GatewayEnvironment;
 import dev.lattice.gateway.GatewaySettings;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.catalog.Catalog;
 import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.stream.UploadStore;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
@@ -17,7 +19,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's machine. It takes a token as the name of a user who may edit every document. */
@@ -61,6 +66,19 @@ public final class GatewayHost extends Host {
     /** Sends what the HTTP API sends for a request. {@code callback} is never called if the process ends first. */
     public void sendRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback) {
         execute(() -> getCore().getRequests().send(documentId, request, callback));
+    }
+
+    /** Calls the catalog as the HTTP API does. {@code callback} is never called if the process ends first. */
+    public <T> void callCatalog(
+            Function<Catalog, CompletableFuture<T>> call, BiConsumer<@Nullable T, @Nullable Throwable> callback) {
+        execute(() -> {
+            GatewayCore running = getCore();
+            if (running.getRevocations().isLoaded() && running.getClusterLevel().isEnabled(Feature.CATALOG)) {
+                var unused = CompletableFuture.completedFuture(running.getCatalog())
+                        .thenCompose(call)
+                        .whenComplete(callback);
+            }
+        });
     }
 
     @Override

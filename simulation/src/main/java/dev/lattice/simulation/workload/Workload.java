@@ -6,6 +6,7 @@ import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.ScheduleSettings;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,10 +17,14 @@ public final class Workload {
     /** Few enough that uploads meet the parts and the expiries of earlier ones. */
     private static final int UPLOAD_DOCUMENT_COUNT = 4;
 
+    private static final int BACKEND_DOCUMENT_COUNT = 40;
+    private static final Duration BACKEND_CREATION_TIME = Duration.ofSeconds(40);
+
     private final SimulatedCluster cluster;
     private final EditGenerator generator;
     private final RequestSender requestSender;
     private final List<Editor> editors = new ArrayList<>();
+    private final List<FeedConsumer> feedConsumers = new ArrayList<>();
     private int requestUserCount;
 
     public Workload(SimulatedCluster cluster) {
@@ -50,6 +55,40 @@ public final class Workload {
             editors.addAll(documentEditors);
             startRequestUser(history, () -> documentEditors.forEach(Editor::start));
         }
+    }
+
+    /** Starts consumers of the change feed, and gives them documents that change only a few times. */
+    public void startBackend() {
+        ScheduleContext context = cluster.getContext();
+        for (String prefix : List.of("", "tenant-1:")) {
+            var consumer = new FeedConsumer(cluster, prefix);
+            feedConsumers.add(consumer);
+            consumer.readChanges();
+        }
+        for (int index = 0; index < BACKEND_DOCUMENT_COUNT; index++) {
+            String documentId = "tenant-%d:%d".formatted(context.getRandom().nextInt(3), index);
+            context.getSimulation()
+                    .schedule(context.pickDuration(BACKEND_CREATION_TIME, 3).toNanos(), () -> {
+                        DocumentHistory history = cluster.getCommitCheck().getHistory(documentId);
+                        requestSender.sendRequest(history, generator.createCreation("backend"), response -> {
+                            if (context.getRandom().nextBoolean()) {
+                                new LifecycleUser(context, requestSender, history).start();
+                            }
+                        });
+                    });
+        }
+    }
+
+    public void drainFeeds() {
+        feedConsumers.forEach(FeedConsumer::startDraining);
+    }
+
+    public boolean areFeedsCurrentAsOf(long timeNanos) {
+        return feedConsumers.stream().allMatch(consumer -> consumer.isCurrentAsOf(timeNanos));
+    }
+
+    public void checkFeeds() {
+        feedConsumers.forEach(FeedConsumer::checkConvergence);
     }
 
     /** Lets two users race to create one more document, which a third then freezes and deletes. */
