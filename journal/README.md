@@ -98,6 +98,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [declared-edits](declared-edits.md) | The detector: outlines, identities, text that nobody wrote, each rule's gain, and the earlier detector beside it |
 | [conflict-worker](conflict-worker.md) | Running the detector on the owner: when a check is due, lazy checkpoints, freezes, level 4 |
 | [level-4-conflicts](level-4-conflicts.md) | Provenances and checkpoints in records that release 0.4.0 stores and never reads |
+| [takeover-cost](takeover-cost.md) | Replays and threads of conflict checks after an owner change |
 | [comments](comments.md) | Ranges by replay instead of attributes, and private threads that leave no trace |
 | [distant-edits](distant-edits.md) | Checking only the edits that are near another, from memory |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |

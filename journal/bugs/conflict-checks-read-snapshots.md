@@ -6,7 +6,7 @@
 
 **Fix.** An active document keeps four versions of its last 15 s, from which [the worker](../conflict-worker.md) starts.
 
-**Open.** [One or two reads](../distant-edits.md#measurements) remain in a run. A trace of five, with 80 documents of five typists, showed one cause: `extendWindow` went 2 to 84 entries past the oldest version in memory, 340 to 430 entries behind the head.
-Keeping the loaded version too would bring the count to zero, but would replay more entries than the snapshot's read costs. The counter should instead tell checks from resumes.
+**The remaining reads.** [One or two](../distant-edits.md#measurements) remained in a run. A trace of five, with 80 documents of five typists, showed one cause: `extendWindow` went 2 to 84 entries past the oldest version in memory, 340 to 430 entries behind the head.
+Keeping the loaded version too would bring the count to zero, but would replay more entries than the snapshot's read costs. The check of an offline edit needs a snapshot anyway, so checks now have their own counter, `lattice_sequencer_conflict_snapshot_reads_total`. The benchmark still allows no other read.
 
 **Test.** `ConflictTest.readsNoSnapshotForACheckInAnActiveDocument`. `ReconnectStormTest` counts the reads of two simulated storms of 1,000 clients, with one writer per document, and finds none.

@@ -155,7 +155,7 @@ public final class ConflictDetector {
     private void resolveUndeclaredMoves(EditLog log, LoggedEdit edit) {
         long minSeq = edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT);
         if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH) {
-            extendWindow(log, store.findOldestDeletionSeq(minSeq));
+            extendWindow(log, store.findOldestDeletionSeq(log, edit, minSeq));
         }
         extendWindow(log, Math.max(Math.max(1, minSeq), checker.moves.findOldestCopySeq(edit.delta())));
     }

@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the disputes of one window as conflicts, and converts them from and to a {@link Checkpoint}. */
@@ -41,6 +43,7 @@ final class DisputeStore {
     /** The runs whose address precedes the window. */
     private final List<Run> oldRuns = new ArrayList<>();
 
+    private @Nullable OldDeletions oldDeletions;
     private List<DisputedRun> presentRuns = List.of();
     private List<Passage> passages = List.of();
     /** Those of {@link #passages}, once they are read. */
@@ -89,14 +92,19 @@ final class DisputeStore {
                 || !disputes.staleCopies.isEmpty();
     }
 
-    /** Returns the earliest version from {@code minSeq} on that precedes a deletion of disputed text, or else the window's base. */
-    long findOldestDeletionSeq(long minSeq) {
-        return oldRuns.stream()
-                .filter(run -> run.kind() == Kind.OPEN)
-                .mapToLong(Run::seq)
-                .filter(seq -> seq >= minSeq)
-                .min()
-                .orElse(window.baseSeq);
+    /**
+     * Returns the earliest version from {@code minSeq} on that precedes a deletion of disputed text, if {@code edit} may repeat any such
+     * text, and otherwise the window's base. A shorter replay could match an earlier insert with the wrong one of equal deletions. Blocks.
+     */
+    long findOldestDeletionSeq(EditLog log, LoggedEdit edit, long minSeq) {
+        Supplier<Stream<Run>> runs =
+                () -> oldRuns.stream().filter(run -> run.kind() == Kind.OPEN && run.seq() >= minSeq);
+        if (oldDeletions == null) {
+            oldDeletions = new OldDeletions(log, runs.get().toList(), window.baseSeq, window.getHeadSeq());
+        }
+        return oldDeletions.mayBeRepeatedBy(edit, minSeq)
+                ? runs.get().mapToLong(Run::seq).min().orElse(window.baseSeq)
+                : window.baseSeq;
     }
 
     void clearWordingCache() {

@@ -95,13 +95,18 @@ final class UndeclaredMoves {
     void recordDeletions(Edit edit, Declaration declaration, long readableSeq) {
         searchedLength = 0;
         recordDeletions(edit, edit.seq - 1, edit.changes, 0);
-        byte[] encodedOutline = declaration.isOpaque() ? declaration.outline() : null;
-        Delta outline =
-                encodedOutline == null ? null : ActionReader.decodeOutline(encodedOutline, edit.insertedText.length());
-        if (outline != null && outline.getLengthChange() < edit.delta.getLengthChange()) {
-            // Another client has deleted a part of the same text first.
+        Delta outline = findTrimmedOutline(declaration, edit.delta);
+        if (outline != null) {
             recordDeletions(edit, declaration.screenSeq(), Change.listChanges(outline), readableSeq);
         }
+    }
+
+    /** Returns the outline of an undeclared edit if another client has deleted a part of the same text first. */
+    static @Nullable Delta findTrimmedOutline(Declaration declaration, Delta logged) {
+        byte[] encodedOutline = declaration.isOpaque() ? declaration.outline() : null;
+        Delta outline =
+                encodedOutline == null ? null : ActionReader.decodeOutline(encodedOutline, logged.getInsertedLength());
+        return outline != null && outline.getLengthChange() < logged.getLengthChange() ? outline : null;
     }
 
     private void recordDeletions(Edit edit, long baseSeq, List<Change> changes, long readableSeq) {
@@ -309,7 +314,7 @@ final class UndeclaredMoves {
         return -1;
     }
 
-    private static int findBoundary(String text, int index, int step) {
+    static int findBoundary(String text, int index, int step) {
         int boundary = index;
         while (Math.abs(boundary - index) < ConflictDetector.MAX_WORD_LENGTH
                 && !WordBoundaries.isBoundary(text, boundary)) {

@@ -7,6 +7,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.ReadableVersions;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +37,21 @@ class UndeclaredMovesTest {
                     .hasSize(index + 1)
                     .allMatch(conflict -> conflict.wordings().size() == 2);
         }
+    }
+
+    @Test
+    void replaysNoEntryForAnInsertThatRepeatsNoOldDeletion() {
+        mergeAmounts("Pay ");
+        replaceText("carol", "One\n", "Pay 300500 now.\n", "");
+        IntStream.range(0, 2000).forEach(index -> replaceText("dave", "End", "", "x"));
+        detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+
+        replaceText("carol", "One", "", " and two");
+        replaceText("dave", "One", "", " 300500");
+        assertThat(detector.getWorkCount()).isLessThan(2000);
+
+        replaceText("carol", "End", "", " 300500 ");
+        assertThat(formatHead()).startsWith("One 300500 and two|End [300500] x");
     }
 
     @ParameterizedTest

@@ -258,6 +258,7 @@ class ConflictTest {
 
         assertThat(fixture.listConflicts("")).hasSize(1);
         assertThat(fixture.node.getMetric("snapshot.reads")).isEqualTo(snapshotCount);
+        assertThat(fixture.node.getMetric("conflict.snapshot.reads")).isZero();
     }
 
     private static MarkChanges takeChanges(ConflictFixture fixture) {

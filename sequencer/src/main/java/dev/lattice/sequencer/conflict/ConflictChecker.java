@@ -88,7 +88,7 @@ public final class ConflictChecker {
             detector = ConflictDetector.create(log, seq);
         } else {
             // An owner of release 0.4.0 requests no check for the paste of text whose disputes only the checkpoint has.
-            long skippedSeq = round.seq() - (storage.isMirrored() ? ConflictStorage.MAX_UNSTORED_ENTRY_COUNT : 0);
+            long skippedSeq = round.seq() - (storage.isMirrored() ? ConflictStorage.MAX_UNMIRRORED_ENTRY_COUNT : 0);
             detector = ConflictDetector.restore(log, loaded.checkpoint(), Math.min(seq, skippedSeq));
         }
         cachedSeq = detector.getSeq();

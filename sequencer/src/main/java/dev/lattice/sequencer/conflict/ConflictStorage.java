@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Knows what the log has of one document's conflicts, and creates the records that update it: a checkpoint of the detector. */
 final class ConflictStorage {
     /** Conflicts that have only moved are stored again after this many entries, which bounds what a load replays. */
-    static final int MAX_UNSTORED_ENTRY_COUNT = 4096;
+    private static final int MAX_UNSTORED_ENTRY_COUNT = 256;
+    /** The same for the marks that only release 0.4.0 reads. */
+    static final int MAX_UNMIRRORED_ENTRY_COUNT = 4096;
 
     private final String documentId;
     private final Set<Long> changedIds = new LinkedHashSet<>();
@@ -26,6 +28,7 @@ final class ConflictStorage {
 
     private boolean hasStoredDisputes;
     private long storedSeq;
+    private long mirroredSeq;
     private long storedRevision;
 
     ConflictStorage(String documentId) {
@@ -51,6 +54,7 @@ final class ConflictStorage {
     /** {@code detector} has the stored state, or the first version of it. */
     void recordLoad(ConflictDetector detector) {
         storedSeq = detector.getSeq();
+        mirroredSeq = storedSeq;
         storedRevision = detector.getRevision();
     }
 
@@ -77,21 +81,23 @@ final class ConflictStorage {
         List<LogRecord> records = new ArrayList<>();
         boolean hasDisputes = hasStoredDisputes || detector.hasDisputes();
         if (mirror != null && !Feature.DECLARATIONS.isEnabledAt(featureLevel)) {
-            boolean storesAll = detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT;
+            boolean storesAll = detector.getSeq() - mirroredSeq >= MAX_UNMIRRORED_ENTRY_COUNT;
             records.addAll(mirror.createRecords(
                     stored,
                     detector,
                     hasDisputes && isOutdated(detector),
                     conflictId -> storesAll || changedIds.contains(conflictId),
                     usedIds));
-            storedSeq = storesAll ? detector.getSeq() : storedSeq;
+            mirroredSeq = storesAll ? detector.getSeq() : mirroredSeq;
         } else if (hasDisputes && (mirror != null || isOutdated(detector))) {
             records.add(new LogRecord.DisputeCheckpoint(
                     documentId, detector.hasDisputes() ? detector.exportCheckpoint() : new byte[0]));
             mirror = null;
+        }
+        if (!records.isEmpty()) {
+            hasStoredDisputes = detector.hasDisputes();
             storedSeq = detector.getSeq();
         }
-        hasStoredDisputes = records.isEmpty() ? hasStoredDisputes : detector.hasDisputes();
         usedIds.forEach(id -> records.add(new LogRecord.ConflictResolution(documentId, id)));
         usedIds.clear();
         changedIds.clear();

@@ -45,6 +45,8 @@ final class ConflictWorker implements DocumentLog.Listener {
     /** After so many entries that need no check, a detector follows them if it must, and is otherwise replaced at the next check. */
     private static final int MAX_UNCHECKED_ENTRY_COUNT = 256;
 
+    private static final int MAX_DISPUTED_UNCHECKED_COUNT = 4096;
+
     private final ConflictWorkers workers;
     private final DocumentLog document;
     private final EventLoop loop;
@@ -202,7 +204,7 @@ final class ConflictWorker implements DocumentLog.Listener {
             checkNextBatch(loaded, round);
             return;
         }
-        runTask(Job.NO_USER, TaskClass.CONTENT, reader -> {
+        runTask(Job.NO_USER, selectTaskClass(), reader -> {
             var newChecker = new ConflictChecker(document.getDocumentId(), reader, round);
             return () -> {
                 checker = newChecker;
@@ -223,12 +225,21 @@ final class ConflictWorker implements DocumentLog.Listener {
 
                 // A new detector may have to replay from the deletion of disputed text.
                 && seq - result.seq()
-                        > (result.hasDisputes() ? ConflictStorage.MAX_UNSTORED_ENTRY_COUNT : MAX_UNCHECKED_ENTRY_COUNT);
+                        > (result.hasDisputes() ? MAX_DISPUTED_UNCHECKED_COUNT : MAX_UNCHECKED_ENTRY_COUNT);
+    }
+
+    /** No conflict work uses the threads of loads, opens or rebases, except a short round for which new edits wait. */
+    private TaskClass selectTaskClass() {
+        if (checker != null && document.areEditsHeld()) {
+            return TaskClass.LOOKUP;
+        }
+        return runningQueries.isEmpty() && waitingQueries.isEmpty()
+                ? TaskClass.CONFLICT_CHECK
+                : TaskClass.CONFLICT_QUERY;
     }
 
     private void checkNextBatch(ConflictChecker loaded, Round round) {
-        boolean isAwaited = !runningQueries.isEmpty() || !waitingQueries.isEmpty();
-        runTask(Job.NO_USER, isAwaited ? TaskClass.LOOKUP : TaskClass.CONFLICT_CHECK, reader -> {
+        runTask(Job.NO_USER, selectTaskClass(), reader -> {
             EditBatch batch = loaded.readBatch(reader, round);
             Function<DocumentReader, Runnable> check = laterReader -> {
                 Result result = loaded.checkBatch(laterReader, round, batch);
@@ -242,7 +253,7 @@ final class ConflictWorker implements DocumentLog.Listener {
                 };
             };
             return batch.findCostlyUser()
-                    .<Runnable>map(user -> () -> runTask(user, TaskClass.CONTENT, check))
+                    .<Runnable>map(user -> () -> runTask(user, TaskClass.COSTLY_CHECK, check))
                     .orElseGet(() -> check.apply(reader));
         });
     }

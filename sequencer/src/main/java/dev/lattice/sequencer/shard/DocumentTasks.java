@@ -123,7 +123,7 @@ public final class DocumentTasks {
         runInBackground(
                 job,
                 taskClass,
-                () -> shard.store.runQuery(job, document.getDocumentId(), records, query),
+                () -> shard.store.runQuery(job, taskClass, document.getDocumentId(), records, query),
                 onSuccess,
                 onFailure);
     }

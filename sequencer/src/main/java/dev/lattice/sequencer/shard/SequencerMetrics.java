@@ -16,6 +16,7 @@ public final class SequencerMetrics {
     private final MeterRegistry registry;
     private final Timer commitLatency;
     private final Counter snapshotReads;
+    private final Counter checkSnapshotReads;
     private final Counter storedEntriesRead;
     private final Counter readFailures;
     private final Counter uploadExpiries;
@@ -33,6 +34,9 @@ public final class SequencerMetrics {
                         .toArray(Duration[]::new))
                 .register(registry);
         snapshotReads = describeCounter("snapshot.reads", "Document contents read from memory or storage")
+                .register(registry);
+        checkSnapshotReads = describeCounter(
+                        "conflict.snapshot.reads", "Snapshots that conflict checks have read from storage")
                 .register(registry);
         storedEntriesRead = describeCounter("storage.entries.read", "Log entries read from storage")
                 .register(registry);
@@ -82,8 +86,8 @@ public final class SequencerMetrics {
     }
 
     /** Thread-safe. */
-    void recordReads(DocumentReader reader) {
-        snapshotReads.increment(reader.getSnapshotReadCount());
+    void recordReads(DocumentReader reader, TaskClass taskClass) {
+        (taskClass.isConflictWork() ? checkSnapshotReads : snapshotReads).increment(reader.getSnapshotReadCount());
         storedEntriesRead.increment((double) reader.getStoredEntryCount());
     }
 

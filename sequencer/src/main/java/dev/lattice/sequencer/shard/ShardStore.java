@@ -17,11 +17,16 @@ record ShardStore(ServedShards node, int shard) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardStore.class);
 
     /** Runs {@code query} on a snapshot of the store and on {@code overlay}. Blocks. */
-    <T> T runQuery(Job job, String documentId, List<LogRecord> overlay, Function<DocumentReader, T> query) {
+    <T> T runQuery(
+            Job job,
+            TaskClass taskClass,
+            String documentId,
+            List<LogRecord> overlay,
+            Function<DocumentReader, T> query) {
         try (KeyValueStore.Snapshot snapshot = node.store.openSnapshot()) {
             var reader = new DocumentReader(snapshot, shard, documentId, overlay, job);
             T result = query.apply(reader);
-            node.metrics.recordReads(reader);
+            node.metrics.recordReads(reader, taskClass);
             return result;
         }
     }

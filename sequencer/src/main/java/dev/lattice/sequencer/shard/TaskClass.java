@@ -13,6 +13,10 @@ public enum TaskClass {
     IDLE_LOOKUP(32, 32),
     /** A round of conflict checks for which no request waits. The limit leaves the other cores to keystrokes. */
     CONFLICT_CHECK(2, 2),
+    /** One for which a request waits. */
+    CONFLICT_QUERY(2, 2),
+    /** The check of one user's large or old edits. */
+    COSTLY_CHECK(2, 1),
     /** Work for which a document's keystrokes wait: loading it, or preparing a large edit. */
     SEQUENCING(4, 1),
     /** Other work in proportion to the size of a document. */
@@ -22,6 +26,8 @@ public enum TaskClass {
 
     /** The size of the read executor at which the slow classes together leave one thread for {@link #LOOKUP}. */
     public static final int READ_THREAD_COUNT = CONFLICT_CHECK.maxRunningCount
+            + CONFLICT_QUERY.maxRunningCount
+            + COSTLY_CHECK.maxRunningCount
             + SEQUENCING.maxRunningCount
             + CONTENT.maxRunningCount
             + HISTORY.maxRunningCount
@@ -41,6 +47,10 @@ public enum TaskClass {
     /** Returns the class of work in proportion to {@code byteCount}. */
     public static TaskClass selectForContent(long byteCount) {
         return byteCount <= MAX_SMALL_CONTENT_BYTES ? LOOKUP : CONTENT;
+    }
+
+    boolean isConflictWork() {
+        return this == CONFLICT_CHECK || this == CONFLICT_QUERY || this == COSTLY_CHECK;
     }
 
     FairQueue createPermits() {

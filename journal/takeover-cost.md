@@ -1,0 +1,19 @@
+# Conflict work after an owner change
+
+## Problem
+
+On real machines at the whole peak, owners changed under load, and keystrokes then waited over 20 s. The sequencers read 110,000 to 180,000 stored entries a second. In two profiles, conflict checks were 27% of all samples, and replays a third of that.
+A worker's load shared four threads with opens, and a check for which a request waited could take any read thread.
+
+## Causes and changes
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| The first undeclared insert of two characters replayed up to 20,000 entries, back to the oldest deletion of disputed text. A lagging client composes its keys, so every room had one at once | `OldDeletions` reads those entries without checking them, and keeps the hash and the marked words of each such deletion. Only an insert that can repeat one causes the replay | 457 of the checks' 2,597 samples were these replays. A test counts under 2,000 units of work after 2,000 entries |
+| A conflict that had only moved was stored again after 4,096 entries, all of which a new owner had to check | After 256, in a round that runs anyway | A sixteenth of the entries in the worst case. Calculated |
+| Conflict work ran in the classes of opens and of small reads, on up to 14 threads | It has three classes of its own, with two threads each: for rounds, for awaited rounds, and for one user's costly edits | Not measured |
+
+## A wrong guess
+
+I first replayed only back to the deletion that an insert matches. A test with 50 equal conflicts failed at the 26th: in the shorter replay, an earlier revert lacked its own deletion, and took the characters of another.
+A match therefore still replays as far as before.
