@@ -17,3 +17,7 @@ A worker's load shared four threads with opens, and a check for which a request 
 
 I first replayed only back to the deletion that an insert matches. A test with 50 equal conflicts failed at the 26th: in the shorter replay, an earlier revert lacked its own deletion, and took the characters of another.
 A match therefore still replays as far as before.
+
+## A rule that depended on the window
+
+Simulator seed 110201877 gave one conflict another ID than a single detector, with and without these changes. A key extended a passage if its left neighbor was its client's own text of any age, which a short window cannot know. The rule now takes only entries after the key's `seenSeq`.

@@ -216,6 +216,8 @@ final class CollisionRules {
         return dispute != null
                 && origin != null
                 && origin.client == hunk.getEdit().client
+                // A window need not have an earlier entry, and the result must not depend on that.
+                && origin.seq > hunk.action.seenSeq()
                 && hunk.action.hasMissed(dispute.firstSeq());
     }
 
