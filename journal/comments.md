@@ -30,6 +30,11 @@ Restores and HTTP edits declare no sources, so an empty range looks for the star
 
 A notice alone would make 300 clients list 500 threads for each reply. The stream carries the changed thread instead, up to 64 KiB. Writes use HTTP, which already has retries, keys and limits, so the stream's client messages are unchanged.
 
+## History from one version
+
+`historyFrom` reuses the placeholders of a token's issue time, with a `seq` as the bound. The record of interrupted access in resume tokens still follows the times: had such a token counted as covering everything, a later token without it would have inherited the versions in between.
+The claim also limits `history` and an admin, since a limit that another claim silently overrides would leak. A redline still credits restored text to its first writer, whose ID may be from before the limit; the text itself is in the readable versions.
+
 ## Wrong guesses
 
 A deleted thread first kept only the IDs of its first and last change, since no other could apply again. The first simulated schedule repeated a reply after its thread was deleted, and got `not_found`, which promises that nothing changed. A deleted thread now keeps them all.

@@ -20,9 +20,10 @@ export interface ClusterNode {
 }
 
 export interface TokenOptions {
-  side?: string;
   role?: "viewer" | "commenter" | "suggester" | "editor" | "admin";
   history?: boolean;
+  historyFrom?: number;
+  side?: string;
   name?: string;
   document?: string;
 }
@@ -60,11 +61,12 @@ export class LocalCluster {
   /** Returns a token for every document. */
   createToken(
     user: string,
-    { role = "editor", history = false, name, document = "*", side }: TokenOptions = {},
+    { role = "editor", history = false, name, document = "*", side, historyFrom }: TokenOptions = {},
   ): Promise<string> {
     const flags = ["--user", user, "--document", document, "--role", role, ...(history ? ["--history"] : [])];
     if (name !== undefined) flags.push("--name", name);
     if (side !== undefined) flags.push("--side", side);
+    if (historyFrom !== undefined) flags.push("--history-from", String(historyFrom));
     return runLattice("token", "--data-dir", this.dataDirectory, ...flags);
   }
 

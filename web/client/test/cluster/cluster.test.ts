@@ -62,6 +62,82 @@ describe("history", () => {
     await expect.poll(() => copy!.getContents()).toEqual(content);
   });
 
+  it("limits a token with historyFrom to the versions from the shared one", async () => {
+    const id = "shared-draft";
+    await adminClient.createDocument(id, "Pay 250.\n");
+    let sellerToken = await cluster.createToken("sam", { history: true });
+    const seller = createClient({ token: () => Promise.resolve(sellerToken) });
+    const offline = await seller.openDocument(id);
+    const texts: string[] = [];
+    offline.on("change", () => texts.push(offline.getText()));
+    offline.disconnect();
+    const adviser = await createClient({
+      token: await cluster.createToken("adviser", { name: "Secret adviser" }),
+    }).openDocument(id);
+    await adviser.submit(new Delta().insert("Secret: 400. "));
+    await adminClient.getHistory(id).nameVersion(2, "Secret draft");
+    const buyer = await createClient().openDocument(id);
+    const sharedSeq = await buyer.submit(new Delta().delete(13));
+    await buyer.submit(new Delta().insert("Soon: "));
+    await buyer.submit(new Delta().delete(6));
+
+    sellerToken = await cluster.createToken("sam", { role: "admin", history: true, historyFrom: sharedSeq });
+    offline.reconnect();
+    await expect.poll(() => texts).toEqual(["*************Pay 250.\n", "Pay 250.\n", "Soon: Pay 250.\n", "Pay 250.\n"]);
+    const readPath = async (subpath: string) => (await seller.request(`/v1/documents/${id}${subpath}`)).text();
+    const { edits } = await adminClient.requestJson<{ edits: { time: number }[] }>(`/v1/documents/${id}/edits`);
+    const timeQuery = `?time=${edits[2]!.time - 1}`;
+    for (const subpath of [
+      "?seq=2",
+      timeQuery,
+      "/export?seq=2",
+      "/edits?after=2",
+      "/redline?from=2",
+      "/conflicts?all=true",
+    ]) {
+      await expect(readPath(subpath), subpath).rejects.toMatchObject({ code: "history_forbidden" });
+    }
+    for (const subpath of [
+      "?seq=3",
+      "/export?seq=3",
+      "/edits",
+      "/redline?from=3&to=4",
+      "/versions",
+      "/authors",
+      "/names",
+    ]) {
+      expect(await readPath(subpath), subpath).not.toMatch(/secret|adviser/i);
+    }
+    const history = seller.getHistory(id);
+    expect((await history.listVersions()).map(({ seq }) => seq)).toEqual([5, 3]);
+    expect(await history.listVersions({ before: 3 })).toEqual([]);
+    await expect(history.restoreVersion(2, 5)).rejects.toMatchObject({ code: "history_forbidden" });
+    await expect(history.nameVersion(2, null)).rejects.toMatchObject({ code: "history_forbidden" });
+    expect(await history.restoreVersion(4, 5)).toBe(6);
+  });
+
+  it("gives a token with historyFrom no wording with text that was deleted before it", async () => {
+    const readWordings = async (historyFrom: number) => {
+      const id = `wordings-from-${historyFrom}`;
+      await adminClient.createDocument(id, "Pay 260,000 now\n");
+      const submitEdit = (client: LatticeClient, delta: Delta) =>
+        client.requestJson(`/v1/documents/${id}/edits`, {
+          method: "POST",
+          body: { clientId: "c", clientSeq: 1, baseSeq: 2, delta },
+        });
+      await (await createClient().openDocument(id)).submit(new Delta().retain(15).insert("."));
+      await submitEdit(adminClient, new Delta().retain(4).insert("3").delete(1));
+      const seller = createClient({ token: await cluster.createToken("sam", { historyFrom }) });
+      await submitEdit(seller, new Delta().retain(5).insert("7").delete(1));
+      return (await seller.request(`/v1/documents/${id}/conflicts`)).text();
+    };
+
+    expect(await readWordings(2)).toContain("270,000");
+    const limitedList = await readWordings(3);
+    expect(limitedList).toContain("360,000");
+    expect(limitedList).not.toContain("270,000");
+  });
+
   it("saves an offline edit without showing the text that was deleted between two tokens", async () => {
     const [online] = await openCopies(createClient(), "between-tokens", 1);
     const offline = await createClient({ token: () => cluster.createToken("bob") }).openDocument("between-tokens");

@@ -4,14 +4,17 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.history.Version;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.store.DocumentReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -67,15 +70,18 @@ public final class Timeline {
         return foundSeq[0];
     }
 
-    /** Lists, latest first, the creation, the named versions and the last version of each run of edits. */
+    /** Lists, latest first, version {@code firstSeq}, the named versions and the last version of each run of edits. */
     public static List<Version> listVersions(
             DocumentReader reader, long headSeq, DocumentRequest.ListVersions request) {
         long lastSeq = Math.max(0, Math.min(headSeq, request.beforeSeq() - 1));
+        if (lastSeq < request.firstSeq()) {
+            return List.of();
+        }
         // One more than is listed, because a name also ends the run before the first listed version.
         var names = new HashMap<>(reader.readVersionNames(lastSeq, request.maxCount() + 1));
         var timeline = new Timeline(names, request);
         // The entry after lastSeq tells whether a run ends there.
-        reader.visitEntries(0, Math.min(headSeq, lastSeq + 1), (seq, entry) -> {
+        reader.visitEntries(request.firstSeq() - 1, Math.min(headSeq, lastSeq + 1), (seq, entry) -> {
             timeline.addEntry(seq, entry);
             return true;
         });
@@ -83,6 +89,28 @@ public final class Timeline {
             timeline.finishRun(lastSeq);
         }
         return List.copyOf(timeline.versions);
+    }
+
+    /** Returns one page of authors. */
+    public static List<Author> listAuthors(DocumentReader reader, long headSeq, DocumentRequest.ListAuthors request) {
+        List<Author> page = reader.readAuthors(request.afterUser());
+        if (request.firstSeq() == 1) {
+            return page;
+        }
+        Set<String> users = new HashSet<>();
+        reader.visitEntries(Math.min(request.firstSeq() - 1, headSeq), headSeq, (seq, entry) -> {
+            users.add(entry.user());
+            return true;
+        });
+        List<Author> authors = new ArrayList<>();
+        while (!page.isEmpty() && authors.size() < Author.PAGE_SIZE) {
+            page.stream()
+                    .filter(author -> users.contains(author.user()))
+                    .limit(Author.PAGE_SIZE - authors.size())
+                    .forEach(authors::add);
+            page = reader.readAuthors(page.get(page.size() - 1).user());
+        }
+        return authors;
     }
 
     private void addEntry(long seq, Entry entry) {
@@ -93,14 +121,14 @@ public final class Timeline {
             sessionUsers.clear();
         }
         boolean joinsSession = addUser(sessionUsers, entry.user());
-        boolean startsRun = seq == 2
+        boolean startsRun = seq == request.firstSeq() + 1
                 || joinsSession
                 || (pauseMillis > MAX_TURN_PAUSE_MILLIS && !entry.user().equals(previousUser))
                 || timeMillis / MAX_RUN_MILLIS != previousTimeMillis / MAX_RUN_MILLIS
                 || names.containsKey(seq - 1)
                 || isRestore
                 || isAfterRestore;
-        if (seq > 1 && (startsRun || isLargeDeletion(entry))) {
+        if (seq > request.firstSeq() && (startsRun || isLargeDeletion(entry))) {
             finishRun(seq - 1);
         }
         addUser(runUsers, entry.user());

@@ -44,6 +44,12 @@ public final class TokenCommand implements Callable<Integer> {
     @Option(names = "--history", description = "Permits reading past versions and the log.")
     private boolean history;
 
+    @Option(
+            names = "--history-from",
+            paramLabel = "SEQ",
+            description = "Permits and limits that to the versions from SEQ.")
+    private @Nullable Long historyFrom;
+
     @Option(names = "--side", description = "The party whose private comments the user reads and writes.")
     private @Nullable String side;
 
@@ -60,6 +66,9 @@ public final class TokenCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--document must be *, or 1 to 128 characters of A-Z a-z 0-9 _ . : - that start with a letter or digit and may be followed by *");
         }
+        if (historyFrom != null && historyFrom < 1) {
+            throw new IllegalArgumentException("--history-from=" + historyFrom + " must be positive");
+        }
         byte[] secret = tokenOptions.secretFile == null
                 ? LocalCluster.open(dataDirectory).getTokenSecret()
                 : SecretFiles.readSecret(tokenOptions.secretFile);
@@ -71,7 +80,8 @@ public final class TokenCommand implements Callable<Integer> {
                         role,
                         history,
                         lifetime,
-                        side));
+                        side,
+                        historyFrom));
         return 0;
     }
 }

@@ -2,6 +2,7 @@ package dev.lattice.gateway.auth;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.ReadableVersions;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.comment.CommentThread;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.Optional;
  * @param scope one document ID, or a prefix of IDs followed by {@link #WILDCARD}
  * @param issuedAtMillis 0 if the token does not say, so that every revocation of the user covers it
  * @param side the party whose private comments the user reads, or empty
+ * @param historyFrom the first past version that the user may read, whatever {@code history} and {@code role} say, or 0
  */
 public record Grant(
         String user,
@@ -23,7 +25,8 @@ public record Grant(
         long expiresAtMillis,
         long issuedAtMillis,
         long notBeforeMillis,
-        String side) {
+        String side,
+        long historyFrom) {
     public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
 
     /** No document ID contains it. */
@@ -32,7 +35,7 @@ public record Grant(
     /** What a viewer's token without an issue time covers: the time in which the clients of a lost gateway are back. */
     private static final long RECOVERY_MILLIS = 10_000;
 
-    /** Creates the grant of a user without a side. */
+    /** Creates the grant of a user without the claims {@code side} and {@code historyFrom}. */
     public Grant(
             String user,
             String name,
@@ -42,11 +45,11 @@ public record Grant(
             long expiresAtMillis,
             long issuedAtMillis,
             long notBeforeMillis) {
-        this(user, name, scope, role, history, expiresAtMillis, issuedAtMillis, notBeforeMillis, CommentThread.SHARED);
+        this(user, name, scope, role, history, expiresAtMillis, issuedAtMillis, notBeforeMillis, CommentThread.SHARED, 0);
     }
 
     Grant withoutIssueTime() {
-        return new Grant(user, name, scope, role, history, expiresAtMillis, 0, notBeforeMillis, side);
+        return new Grant(user, name, scope, role, history, expiresAtMillis, 0, notBeforeMillis, side, historyFrom);
     }
 
     /** Returns the name that a write carries to the owner, or an empty string if it is the user's ID. */
@@ -54,8 +57,17 @@ public record Grant(
         return name.equals(user) ? "" : name;
     }
 
+    /** Returns the versions that the token permits reading without a resume token. */
+    public ReadableVersions getHistoryVersions() {
+        if (historyFrom > 0) {
+            return ReadableVersions.startAt(historyFrom);
+        }
+        return history || role == Role.ADMIN ? ReadableVersions.ALL : ReadableVersions.NONE;
+    }
+
+    /** Returns whether the token permits reading every version. */
     public boolean canReadHistory() {
-        return history || role == Role.ADMIN;
+        return getHistoryVersions().contains(1);
     }
 
     /**
@@ -103,11 +115,23 @@ public record Grant(
         }
     }
 
-    /** Throws {@code HISTORY_FORBIDDEN} unless the token permits reading past versions and the log. */
-    public void requireHistory() {
-        if (!canReadHistory()) {
+    /** Returns the first past version that the token permits reading, or throws {@code HISTORY_FORBIDDEN} if there is none. */
+    public long requireFirstHistorySeq() {
+        ReadableVersions versions = getHistoryVersions();
+        if (versions.equals(ReadableVersions.NONE)) {
             throw new RefusalException(
                     ErrorCode.HISTORY_FORBIDDEN, "Reading past versions or edits requires the history permission");
         }
+        return versions.firstSeq();
+    }
+
+    /** Returns {@code seq}, or throws {@code HISTORY_FORBIDDEN} unless the token permits reading that version and all later ones. */
+    public long requireVersion(long seq) {
+        if (seq < requireFirstHistorySeq()) {
+            throw new RefusalException(
+                    ErrorCode.HISTORY_FORBIDDEN,
+                    "The request needs a version before the token's historyFrom=" + historyFrom);
+        }
+        return seq;
     }
 }

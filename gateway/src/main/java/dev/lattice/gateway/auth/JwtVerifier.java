@@ -139,7 +139,19 @@ public final class JwtVerifier implements TokenVerifier {
                 toEpochMillis(claims.getExpirationTime()),
                 toEpochMillis(claims.getIssueTime()),
                 toEpochMillis(claims.getNotBeforeTime()),
-                side == null ? CommentThread.SHARED : requireText(TokenClaims.SIDE, side));
+                side == null ? CommentThread.SHARED : requireText(TokenClaims.SIDE, side),
+                readHistoryFrom(claims));
+    }
+
+    private static long readHistoryFrom(JWTClaimsSet claims) throws BadJWTException {
+        Object value = claims.getClaim(TokenClaims.HISTORY_FROM);
+        if (value == null) {
+            return 0;
+        }
+        if (value instanceof Long seq && seq >= 1) {
+            return seq;
+        }
+        throw new BadJWTException("claim historyFrom must be a positive integer");
     }
 
     private static String readScope(JWTClaimsSet claims) throws ParseException, BadJWTException {

@@ -144,10 +144,8 @@ public final class ResumeTokens {
 
     /** Returns the versions that the holder of {@code grant} may read, if it has {@code claims} and has not resumed with them. */
     public ReadableVersions findReadableVersions(@Nullable ResumeClaims claims, Grant grant, String documentId) {
-        if (grant.canReadHistory()) {
-            return ReadableVersions.ALL;
-        } else if (claims == null) {
-            return ReadableVersions.NONE;
+        if (claims == null || !grant.getHistoryVersions().equals(ReadableVersions.NONE)) {
+            return grant.getHistoryVersions();
         }
         ReadableVersions versions = claims.versions();
         return findInterruptionMillis(claims, grant, documentId).isEmpty()

@@ -8,6 +8,7 @@ final class TokenClaims {
     static final String ROLE = "role";
     static final String HISTORY = "history";
     static final String SIDE = "side";
+    static final String HISTORY_FROM = "historyFrom";
 
     private TokenClaims() {}
 }

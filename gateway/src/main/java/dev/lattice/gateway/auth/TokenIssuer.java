@@ -26,10 +26,10 @@ public final class TokenIssuer {
 
     /** @param scope as in {@link Grant} */
     public String issueToken(String user, String name, String scope, Role role, boolean history, Duration lifetime) {
-        return issueToken(user, name, scope, role, history, lifetime, null);
+        return issueToken(user, name, scope, role, history, lifetime, null, null);
     }
 
-    /** A null {@code side} omits that claim. */
+    /** A null {@code side} or {@code historyFrom} omits that claim. */
     public String issueToken(
             String user,
             String name,
@@ -37,7 +37,8 @@ public final class TokenIssuer {
             Role role,
             boolean history,
             Duration lifetime,
-            @Nullable String side) {
+            @Nullable String side,
+            @Nullable Long historyFrom) {
         Instant now = Instant.now();
         Optional<String> prefix = Grant.findPrefix(scope).filter(text -> !text.isEmpty());
         JWTClaimsSet claims = new JWTClaimsSet.Builder()
@@ -51,6 +52,7 @@ public final class TokenIssuer {
                 .claim(TokenClaims.ROLE, role.getWireName())
                 .claim(TokenClaims.HISTORY, history)
                 .claim(TokenClaims.SIDE, side)
+                .claim(TokenClaims.HISTORY_FROM, historyFrom)
                 .build();
         var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
         try {

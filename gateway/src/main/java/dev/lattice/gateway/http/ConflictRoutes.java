@@ -55,7 +55,7 @@ final class ConflictRoutes {
 
     private static CompletableFuture<ApiResponse> listConflicts(ApiCall call) {
         if (call.getQueryFlag("all")) {
-            call.getGrant().requireHistory();
+            call.getGrant().requireVersion(1);
         }
         // Other users' wordings hold deleted text.
         var request = new DocumentRequest.ListConflicts(

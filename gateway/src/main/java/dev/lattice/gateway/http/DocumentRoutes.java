@@ -72,8 +72,10 @@ final class DocumentRoutes {
     }
 
     private static CompletableFuture<ApiResponse> readEdits(ApiCall call) {
-        call.getGrant().requireHistory();
-        long afterSeq = call.findQueryNumber("after", 0).orElse(0);
+        // Entry 1 holds version 1, and any other needs the version before it.
+        long firstSeq = call.getGrant().requireFirstHistorySeq();
+        long afterSeq = call.findQueryNumber("after", 0).orElse(firstSeq == 1 ? 0 : firstSeq);
+        call.getGrant().requireVersion(Math.max(1, afterSeq));
         int maxCount = (int) Math.min(call.findQueryNumber("limit", 1).orElse(DEFAULT_EDIT_COUNT), MAX_EDIT_COUNT);
         return call.requestOwner(new DocumentRequest.ReadEntries(afterSeq, maxCount), DocumentResponse.class)
                 .thenCompose(page -> call.convertInPieces(

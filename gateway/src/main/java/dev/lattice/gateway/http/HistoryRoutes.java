@@ -50,18 +50,16 @@ final class HistoryRoutes {
     static CompletableFuture<DocumentResponse.Content> readSelectedVersion(ApiCall call) {
         OptionalLong seq = call.findQueryNumber("seq", 1);
         Optional<String> time = call.findQueryParameter("time");
-        if (seq.isPresent() || time.isPresent()) {
-            call.getGrant().requireHistory();
-        }
         if (time.isEmpty()) {
-            return readVersion(call, seq.orElse(0));
+            return readVersion(call, seq.isEmpty() ? 0 : call.getGrant().requireVersion(seq.getAsLong()));
         }
+        call.getGrant().requireFirstHistorySeq();
         if (seq.isPresent()) {
             throw Json.createMalformed("Parameters seq and time exclude each other");
         }
         return call.requestOwner(
                         new DocumentRequest.FindVersion(parseTimeMillis(time.get())), DocumentResponse.Committed.class)
-                .thenCompose(found -> readVersion(call, found.seq()));
+                .thenCompose(found -> readVersion(call, call.getGrant().requireVersion(found.seq())));
     }
 
     /** {@code seq} 0 is the current version. */
@@ -72,7 +70,7 @@ final class HistoryRoutes {
     private static ApiRoute createRoute(
             String method, String subpath, Role role, int maxBodyBytes, ApiRoute.Handler handler) {
         return new ApiRoute(method, "/v1/documents/{id}" + subpath, role, maxBodyBytes, call -> {
-            call.getGrant().requireHistory();
+            call.getGrant().requireFirstHistorySeq();
             return handler.handleCall(call);
         });
     }
@@ -92,7 +90,8 @@ final class HistoryRoutes {
         var request = new DocumentRequest.ListVersions(
                 call.findQueryNumber("before", 1).orElse(Long.MAX_VALUE),
                 (int) Math.min(call.findQueryNumber("limit", 1).orElse(DEFAULT_VERSION_COUNT), MAX_VERSION_COUNT),
-                call.getQueryFlag("named"));
+                call.getQueryFlag("named"),
+                call.getGrant().requireFirstHistorySeq());
         return call.requestOwner(request, DocumentResponse.Versions.class)
                 .thenApply(page -> ApiResponse.createJson(200, json -> writeVersions(json, page.versions())));
     }
@@ -117,7 +116,10 @@ final class HistoryRoutes {
         if (!afterUser.isEmpty() && !Limits.isValidName(afterUser, Limits.MAX_USER_LENGTH)) {
             throw Json.createMalformed("Parameter after must be a user from the previous page");
         }
-        return call.requestOwner(new DocumentRequest.ListAuthors(afterUser), DocumentResponse.Authors.class)
+        return call.requestOwner(
+                        new DocumentRequest.ListAuthors(
+                                afterUser, call.getGrant().requireFirstHistorySeq()),
+                        DocumentResponse.Authors.class)
                 .thenApply(DocumentResponse.Authors::authors)
                 .thenApply(authors -> ApiResponse.createJson(200, json -> {
                     json.writePOJOField("authors", authors);
@@ -141,7 +143,7 @@ final class HistoryRoutes {
     }
 
     private static CompletableFuture<ApiResponse> setName(ApiCall call, String name) {
-        long seq = ApiCall.parseNumber("seq", call.getPathParameter("seq"), 1);
+        long seq = call.getGrant().requireVersion(ApiCall.parseNumber("seq", call.getPathParameter("seq"), 1));
         return call.requestWrite(new DocumentRequest.NameVersion(seq, name), DocumentResponse.Committed.class)
                 .thenApply(HistoryRoutes::createSeqResponse);
     }
@@ -149,6 +151,7 @@ final class HistoryRoutes {
     private static CompletableFuture<ApiResponse> readRedline(ApiCall call) {
         long fromSeq =
                 call.findQueryNumber("from", 1).orElseThrow(() -> Json.createMalformed("Parameter from is missing"));
+        call.getGrant().requireVersion(fromSeq);
         long toSeq = call.findQueryNumber("to", 1).orElse(0);
         return call.requestOwner(new DocumentRequest.ReadRedline(fromSeq, toSeq), DocumentResponse.Redline.class)
                 .thenCompose(redline -> call.convertInPieces(
@@ -175,7 +178,8 @@ final class HistoryRoutes {
 
     private static CompletableFuture<ApiResponse> restoreVersion(ApiCall call) {
         return call.parseBody(body -> Json.readPositiveLongs(body, List.of("seq", "baseSeq")))
-                .thenCompose(fields -> submitRestoringEdit(call, fields.get(0), fields.get(1)))
+                .thenCompose(fields ->
+                        submitRestoringEdit(call, call.getGrant().requireVersion(fields.get(0)), fields.get(1)))
                 .thenApply(HistoryRoutes::createSeqResponse);
     }
 

@@ -81,7 +81,7 @@ final class DocumentOpening {
                         && partial.seq() > request.seq());
         if (!expectsSnapshot
                 || partial.snapshotGeneration() != stream.getGeneration()
-                || partial.seq() <= 0
+                || partial.seq() < Math.max(1, grant.historyFrom())
                 || partial.seq() > stream.getHeadSeq()) {
             return null;
         }
@@ -89,7 +89,7 @@ final class DocumentOpening {
         if (claims == null || claims.seq() == partial.seq()) {
             return claims;
         }
-        return grant.canReadHistory() ? ResumeClaims.create(partial.seq(), grant) : null;
+        return grant.getHistoryVersions().contains(partial.seq()) ? ResumeClaims.create(partial.seq(), grant) : null;
     }
 
     /** Returns the claims of {@code token} if it permits resuming from {@code seq}. */
@@ -138,7 +138,7 @@ final class DocumentOpening {
                     ErrorCode.UNAVAILABLE, "This gateway has not received the cluster's resume key"));
             return;
         }
-        if (claims == null && missedCount > 0 && !grant.canReadHistory()) {
+        if (claims == null && missedCount > 0 && !grant.getHistoryVersions().contains(request.seq())) {
             session.fail(new RefusalException(
                     ErrorCode.HISTORY_FORBIDDEN,
                     "Resuming from seq=" + request.seq() + " requires its resume token or the history permission"));

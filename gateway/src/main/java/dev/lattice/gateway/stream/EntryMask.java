@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.gateway.auth.Grant;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
@@ -20,7 +21,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hides from one reader the text and the links that others added and removed before its token was issued. Placeholders
+ * Hides from one reader the text and the links that others added and removed before its token was issued, or before its {@code historyFrom}. Placeholders
  * keep every length, so the reader transforms its unsaved edits as the owner does, and the masked entries themselves
  * remove every placeholder. The caller passes the missed pages in order to {@link #scanPage} while {@link #isScanning},
  * and then again to {@link #maskPage}.
@@ -51,12 +52,22 @@ final class EntryMask {
     private long linkBytes;
     private boolean scanning = true;
 
-    /** Masks the entries that precede {@code startMillis}. */
+    /** Masks the entries through {@code headSeq} that precede {@code startMillis}. */
     EntryMask(String user, long startMillis, long afterSeq, long headSeq) {
         this.user = user;
         this.startMillis = startMillis;
         lastSeq = afterSeq;
         this.headSeq = headSeq;
+    }
+
+    /** Returns the mask of the entries in {@code (afterSeq, headSeq]}, or null if {@code grant} covers them all. */
+    static @Nullable EntryMask createIfRequired(Grant grant, long afterSeq, long headSeq, long nowMillis) {
+        boolean isLimitedBySeq = grant.historyFrom() > 0;
+        long startMillis = isLimitedBySeq ? Long.MAX_VALUE : grant.getCoverageStartMillis(nowMillis);
+        long lastMaskedSeq = isLimitedBySeq ? Math.min(headSeq, grant.historyFrom()) : headSeq;
+        return afterSeq < lastMaskedSeq && startMillis != 0
+                ? new EntryMask(grant.user(), startMillis, afterSeq, lastMaskedSeq)
+                : null;
     }
 
     boolean isScanning() {

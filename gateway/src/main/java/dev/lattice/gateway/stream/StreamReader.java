@@ -83,11 +83,11 @@ final class StreamReader {
         snapshotOffset = opened.snapshotOffset();
         cursor = seq;
         snapshot = initialSnapshot;
-        long startMillis = session.getGrant()
-                .getCoverageStartMillis(context.authenticator().getTimeMillis());
-        if (seq < stream.getHeadSeq() && startMillis != 0) {
-            mask = new EntryMask(session.getUser(), startMillis, seq, stream.getHeadSeq());
-        }
+        mask = EntryMask.createIfRequired(
+                session.getGrant(),
+                seq,
+                stream.getHeadSeq(),
+                context.authenticator().getTimeMillis());
         if (initialSnapshot == null
                 || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
             sendBacklog(opened.toBytes());

@@ -16,6 +16,11 @@ import java.util.List;
 
 /** A request to a document's owner, in a {@link RequestFrame}. Any request may be answered by {@link DocumentResponse.Failure}. */
 public sealed interface DocumentRequest extends TypedMessage {
+    /** Release 0.4.0 omits this field. */
+    private static long readFirstSeq(ByteReader fields) {
+        return fields.hasRemaining() ? fields.readVarint() : 1;
+    }
+
     /** Reads one message. */
     static DocumentRequest readFrom(ByteReader reader) {
         int type = reader.readByte();
@@ -48,9 +53,10 @@ public sealed interface DocumentRequest extends TypedMessage {
             case Catalog.TYPE -> new Catalog(CatalogRequest.readFrom(fields));
             case FindVersion.TYPE -> new FindVersion(fields.readVarint());
             case ListVersions.TYPE ->
-                new ListVersions(fields.readVarint(), fields.readVarint32(), fields.readBoolean());
+                new ListVersions(
+                        fields.readVarint(), fields.readVarint32(), fields.readBoolean(), readFirstSeq(fields));
             case NameVersion.TYPE -> new NameVersion(fields.readVarint(), fields.readString());
-            case ListAuthors.TYPE -> new ListAuthors(fields.readString());
+            case ListAuthors.TYPE -> new ListAuthors(fields.readString(), readFirstSeq(fields));
             case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
             case Freeze.TYPE ->
@@ -290,9 +296,13 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the latest versions below {@code beforeSeq}. Answered by {@code Versions}. */
-    record ListVersions(long beforeSeq, int maxCount, boolean namedOnly) implements DocumentRequest {
+    /** Lists the latest versions from {@code firstSeq} and below {@code beforeSeq}. Answered by {@code Versions}. */
+    record ListVersions(long beforeSeq, int maxCount, boolean namedOnly, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 17;
+
+        public ListVersions(long beforeSeq, int maxCount, boolean namedOnly) {
+            this(beforeSeq, maxCount, namedOnly, 1);
+        }
 
         @Override
         public int getType() {
@@ -301,7 +311,10 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(beforeSeq).writeVarint(maxCount).writeBoolean(namedOnly);
+            writer.writeVarint(beforeSeq)
+                    .writeVarint(maxCount)
+                    .writeBoolean(namedOnly)
+                    .writeVarint(firstSeq);
         }
     }
 
@@ -320,9 +333,13 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the authors after {@code afterUser}, which may be empty. Answered by {@code Authors}. */
-    record ListAuthors(String afterUser) implements DocumentRequest {
+    /** Lists the authors after {@code afterUser}, which may be empty, of the entries from {@code firstSeq}. Answered by {@code Authors}. */
+    record ListAuthors(String afterUser, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 25;
+
+        public ListAuthors(String afterUser) {
+            this(afterUser, 1);
+        }
 
         @Override
         public int getType() {
@@ -331,7 +348,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(afterUser);
+            writer.writeString(afterUser).writeVarint(firstSeq);
         }
     }
 

@@ -54,8 +54,9 @@ record HistoryRequest(DocumentLog document, Responder respond) {
                 1, (reader, headSeq) -> new DocumentResponse.Versions(Timeline.listVersions(reader, headSeq, request)));
     }
 
-    void listAuthors(String afterUser) {
-        startQuery(1, (reader, headSeq) -> new DocumentResponse.Authors(reader.readAuthors(afterUser)));
+    void listAuthors(DocumentRequest.ListAuthors request) {
+        startQuery(
+                1, (reader, headSeq) -> new DocumentResponse.Authors(Timeline.listAuthors(reader, headSeq, request)));
     }
 
     void readRedline(long fromSeq, long toSeq) {

@@ -114,7 +114,7 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ListVersions list) {
             startHistoryRead(documentId, respond, history -> history.listVersions(list));
         } else if (request instanceof DocumentRequest.ListAuthors list) {
-            startHistoryRead(documentId, respond, history -> history.listAuthors(list.afterUser()));
+            startHistoryRead(documentId, respond, history -> history.listAuthors(list));
         } else if (request instanceof DocumentRequest.ReadRedline read) {
             startHistoryRead(documentId, respond, history -> history.readRedline(read.fromSeq(), read.toSeq()));
         } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {
