@@ -58,6 +58,11 @@ paths:
       operationId: createDocument
       summary: Creates a document as log entry 1.
       x-required-role: editor
+      parameters:
+        - name: comments
+          in: query
+          description: Who may read the comments of a DOCX file, if the token has a side.
+          schema: { type: string, enum: [private, shared], default: private }
       requestBody:
         content:
           application/json:
@@ -596,6 +601,10 @@ paths:
       x-required-role: viewer
       parameters:
         - { name: format, in: query, schema: { type: string, enum: [text, html, json, docx], default: text } }
+        - name: comments
+          in: query
+          description: The threads in a DOCX file of the current version, unless it is frozen. All includes those private to the token's side.
+          schema: { type: string, enum: [all, shared, none], default: all }
         - $ref: "#/components/parameters/VersionSeq"
         - $ref: "#/components/parameters/VersionTime"
       responses:

@@ -35,6 +35,12 @@ A notice alone would make 300 clients list 500 threads for each reply. The strea
 `historyFrom` reuses the placeholders of a token's issue time, with a `seq` as the bound. The record of interrupted access in resume tokens still follows the times: had such a token counted as covering everything, a later token without it would have inherited the versions in between.
 The claim also limits `history` and an admin, since a limit that another claim silently overrides would leak. A redline still credits restored text to its first writer, whose ID may be from before the limit; the text itself is in the readable versions.
 
+## Word files
+
+An import is two records, the creation and then all threads. One record would need the threads in every path of a large, staged creation. If the second fails, the answer is a 503, and the repeated request adds them once.
+
+A file cannot say that a comment is private, so an export writes that into the author's name, where a lawyer sees it before sending the file and an import finds it again. Markers are written only in lines with text, because an export skips some empty ones, and Word refuses a range that leaves its story.
+
 ## Wrong guesses
 
 A deleted thread first kept only the IDs of its first and last change, since no other could apply again. The first simulated schedule repeated a reply after its thread was deleted, and got `not_found`, which promises that nothing changed. A deleted thread now keeps them all.

@@ -45,9 +45,14 @@ export class BaseClient implements Client {
     return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body, signal });
   }
 
-  async importDocx(id: string, file: DocxFile, { signal }: AbortOptions = {}): Promise<DocxImport> {
+  async importDocx(
+    id: string,
+    file: DocxFile,
+    { signal, comments }: AbortOptions & { comments?: string } = {},
+  ): Promise<DocxImport> {
     requireDocumentId(id);
-    return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body: createDocxBody(file), signal });
+    const query = comments === undefined ? "" : `?comments=${encodeURIComponent(comments)}`;
+    return this.requestJson(`/v1/documents/${id}${query}`, { method: "PUT", body: createDocxBody(file), signal });
   }
 
   async convertDocx(id: string, file: DocxFile, { signal }: AbortOptions = {}): Promise<DocxConversion> {

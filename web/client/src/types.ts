@@ -297,8 +297,15 @@ export interface Client {
     content?: string | DeltaLike,
     options?: AbortOptions,
   ): Promise<{ id: string; seq: number }>;
-  /** Like `createDocument`, from a Word file. Show the omissions to the user. */
-  importDocx(id: string, file: DocxFile, options?: AbortOptions): Promise<DocxImport>;
+  /**
+   * Like `createDocument`, from a Word file. Show the omissions to the user. For a user with a side, the file's comments
+   * are private unless `comments` is "shared".
+   */
+  importDocx(
+    id: string,
+    file: DocxFile,
+    options?: AbortOptions & { comments?: "private" | "shared" },
+  ): Promise<DocxImport>;
   /** Returns what `importDocx` would store, to insert into the existing document `id`. Changes nothing. */
   convertDocx(id: string, file: DocxFile, options?: AbortOptions): Promise<DocxConversion>;
   /**

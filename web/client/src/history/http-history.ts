@@ -74,8 +74,11 @@ export class HttpHistory implements Api.DocumentHistory {
     }
   }
 
-  async exportDocx(selector?: Api.VersionSelector): Promise<Uint8Array<ArrayBuffer>> {
-    const path = this.#formatPath("/export", { format: "docx", ...(selector && convertSelector(selector)) });
+  async exportDocx(
+    selector?: Api.VersionSelector,
+    { comments }: { comments?: string } = {},
+  ): Promise<Uint8Array<ArrayBuffer>> {
+    const path = this.#formatPath("/export", { format: "docx", comments, ...(selector && convertSelector(selector)) });
     return new Uint8Array(await (await this.#client.request(path)).arrayBuffer());
   }
 

@@ -81,8 +81,14 @@ export interface DocumentHistory {
   readFreeze(options?: AbortOptions): Promise<Freeze | null>;
   /** Renders the selected or else the current version, with clause numbers. */
   exportDocument(format: ExportFormat, selector?: VersionSelector): Promise<string>;
-  /** Returns the selected or else the current version as a Word file. */
-  exportDocx(selector?: VersionSelector): Promise<Uint8Array<ArrayBuffer>>;
+  /**
+   * Returns the selected or else the current version as a Word file. The current one has the comments that this user may
+   * read, unless it is frozen. For the other side, pass `comments: "shared"`.
+   */
+  exportDocx(
+    selector?: VersionSelector,
+    options?: { comments?: "all" | "shared" | "none" },
+  ): Promise<Uint8Array<ArrayBuffer>>;
 }
 
 export interface FreezeOptions extends AbortOptions {

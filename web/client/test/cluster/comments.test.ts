@@ -228,6 +228,35 @@ it("gives the other side identical answers for documents that differ only in pri
   expect(withComments).toContain("Shared");
 });
 
+it("exports private threads only to their side, and never shares them in an import", async () => {
+  const { bea } = await openCopies("word");
+  const sharedId = await addThread(bea, "250", "Too high");
+  await bea.comments.addReply(sharedId, "Agreed");
+  await bea.comments.setResolved(sharedId, true);
+  await addThread(bea, "24 months", "Secret", true);
+  const exportFile = (user: User, comments?: "shared" | "none") =>
+    clients[user].getHistory("word").exportDocx(undefined, { comments });
+  let importCount = 0;
+  const importFile = async (user: User, file: Uint8Array<ArrayBuffer>, comments?: "shared") => {
+    const { id, omissions } = await clients[user].importDocx(`word-${++importCount}`, file, { comments });
+    const [own, other] = await Promise.all([clients[user].openDocument(id), clients.sam.openDocument(id)]);
+    await Promise.all([own.comments.loadThreads(), other.comments.loadThreads()]);
+    return { own: describeThreads(own), other: describeThreads(other), omitted: omissions.map(({ code }) => code) };
+  };
+
+  const [shared, secret] = ["250: Too high / Agreed (resolved)", "24 months: Secret"];
+  const buyerFile = await exportFile("bea");
+  expect(await importFile("bea", buyerFile)).toEqual({ own: [shared, secret], other: [], omitted: [] });
+  expect(await importFile("bea", buyerFile, "shared")).toEqual({ own: [shared, secret], other: [shared], omitted: [] });
+  expect(await importFile("operator", buyerFile)).toEqual({ own: [shared], other: [shared], omitted: ["comments"] });
+  expect(await exportFile("sam")).toEqual(await exportFile("bea", "shared"));
+  expect(Buffer.from(await exportFile("sam")).includes("Secret")).toBe(false);
+
+  const plainFile = await exportFile("bea", "none");
+  await clients.operator.getHistory("word").freezeDocument("latest");
+  expect(await exportFile("bea")).toEqual(plainFile);
+});
+
 it("keeps comments through the loss of the owner, and tells a copy that was offline", async () => {
   const { bea, sam } = await openCopies("failover");
   const threadId = await addThread(bea, "250", "Before");

@@ -93,3 +93,19 @@ test("a reply that is being written outlives the deletion of its thread", async 
   await expect.poll(() => editor.page.getByLabel("Unsaved text").inputValue(), POLL_OPTIONS).toBe("Because");
   await expectHighlights(editor, []);
 });
+
+test("a downloaded Word file has private comments only on request", async ({ scenario }) => {
+  await scenario.createDocument(TEXT);
+  const buyer = await openWindowAs(scenario, "bea", { side: "Buyer" });
+  await startComment(buyer, "250", "Secret");
+  await buyer.press("Mod+Enter");
+  await expectComments(buyer, ["Secret"]);
+
+  for (const includesPrivate of [false, true]) {
+    await buyer.clickButton("Download");
+    await buyer.page.getByLabel("Include the comments that are private to Buyer").setChecked(includesPrivate);
+    const request = buyer.page.waitForRequest(/export/);
+    await buyer.clickButton("Download Word file");
+    expect(new URL((await request).url()).searchParams.get("comments")).toBe(includesPrivate ? "all" : "shared");
+  }
+});

@@ -4,8 +4,8 @@ import dev.lattice.docx.DraftLine.Piece;
 import dev.lattice.docx.model.WordDocument;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Schema;
-import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ContentEncoder;
+import dev.lattice.protocol.comment.CommentThread;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class ContentMapper {
         this.meter = meter;
     }
 
-    static ByteChunks mapDocument(WordDocument document, MemoryMeter meter, Omissions omissions) {
+    static DocxImport mapDocument(WordDocument document, MemoryMeter meter, Omissions omissions) {
         var template = new Template.Builder(document.templateParts(), meter);
         var notes = new NoteMapper(document);
         List<DraftLine> lines = LineFlattener.flattenDocument(document, notes, template, meter, omissions);
@@ -39,24 +39,27 @@ final class ContentMapper {
         addLargeValues(lines, template, omissions);
         var mapper = new ContentMapper(meter);
         visitPieces(lines, mapper::appendText);
-        return mapper.encoder.build();
+        List<CommentThread> threads = CommentMapper.mapComments(document.comments(), lines, meter, omissions);
+        return new DocxImport(mapper.encoder.build(), threads, omissions.getCounts());
     }
 
     /** Visits the text of the content, in non-empty parts. */
     static void visitPieces(List<DraftLine> lines, BiConsumer<String, Attributes> visitor) {
         for (DraftLine line : lines) {
-            for (Piece piece : line.pieces) {
-                for (int index = 0; index < piece.references.size(); index++) {
-                    if (index > 0) {
-                        visitor.accept(" ", piece.attributes);
-                    }
-                    visitor.accept(OBJECT, piece.attributes.withAll(piece.references.get(index)));
-                }
-                if (!piece.text.isEmpty()) {
-                    visitor.accept(piece.text, piece.attributes);
-                }
-            }
+            line.pieces.forEach(piece -> visitPiece(piece, visitor));
             visitor.accept("\n", line.attributes);
+        }
+    }
+
+    static void visitPiece(Piece piece, BiConsumer<String, Attributes> visitor) {
+        for (int index = 0; index < piece.references.size(); index++) {
+            if (index > 0) {
+                visitor.accept(" ", piece.attributes);
+            }
+            visitor.accept(OBJECT, piece.attributes.withAll(piece.references.get(index)));
+        }
+        if (!piece.text.isEmpty()) {
+            visitor.accept(piece.text, piece.attributes);
         }
     }
 

@@ -2,16 +2,23 @@ package dev.lattice.docx;
 
 import dev.lattice.docx.read.DocumentReader;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.comment.CommentThread;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A converted DOCX file. The package {@code read} builds a model of what Word shows, which does not depend on Lattice's schema,
  * and {@link ContentMapper} maps that to content.
  *
  * @param content an encoded, valid content
+ * @param threads with their ranges in {@code content}, and without IDs and users
  * @param omissions the count of each, most serious first
  */
-public record DocxImport(ByteChunks content, Map<Omission, Integer> omissions) {
+public record DocxImport(ByteChunks content, List<CommentThread> threads, Map<Omission, Integer> omissions) {
+    /** The side of a thread that the file marks as private. */
+    static final String PRIVATE_SIDE = "private";
+
     /**
      * Converts {@code file} in memory.
      *
@@ -26,8 +33,14 @@ public record DocxImport(ByteChunks content, Map<Omission, Integer> omissions) {
             callerMeter.addBytes(byteCount);
         };
         var omissions = new Omissions();
-        ByteChunks content =
-                ContentMapper.mapDocument(DocumentReader.readDocument(file, meter, omissions), meter, omissions);
-        return new DocxImport(content, omissions.getCounts());
+        return ContentMapper.mapDocument(DocumentReader.readDocument(file, meter, omissions), meter, omissions);
+    }
+
+    /** Returns the omissions of a caller that leaves out {@code omittedThreads}. */
+    public Map<Omission, Integer> listOmissionsWithout(List<CommentThread> omittedThreads) {
+        Map<Omission, Integer> counts = new TreeMap<>(omissions);
+        omittedThreads.forEach(
+                thread -> counts.merge(Omission.COMMENTS, thread.comments().size(), Integer::sum));
+        return counts;
     }
 }

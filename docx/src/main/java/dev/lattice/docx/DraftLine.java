@@ -1,9 +1,12 @@
 package dev.lattice.docx;
 
 import dev.lattice.docx.model.Block;
+import dev.lattice.docx.model.Inline;
 import dev.lattice.ot.Attributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One line of an import, which the mappers complete in turn. */
 final class DraftLine {
@@ -22,6 +25,9 @@ final class DraftLine {
 
     final Block.Paragraph paragraph;
     final List<Piece> pieces = new ArrayList<>();
+    /** The index of the piece that follows each marker. */
+    final Map<Inline.CommentMarker, Integer> commentMarkers = new HashMap<>();
+
     /** Those of its newline. */
     Attributes attributes;
 

@@ -68,6 +68,8 @@ final class RunMapper {
                         OBJECT, mapFormat(line, base, pageBreak.format(), null).with("break", pageBreak.type())));
             } else if (inline instanceof Inline.Image image) {
                 line.pieces.add(new Piece(OBJECT, mapImage(line, base, image)));
+            } else if (inline instanceof Inline.CommentMarker marker) {
+                line.commentMarkers.putIfAbsent(marker, line.pieces.size());
             }
             references.visitInline(inline);
             previous = inline;

@@ -63,7 +63,6 @@ class TextImportTest {
                 Arguments.of("<r><drawing><x:pic/></drawing></r>", "", Omission.IMAGES),
                 Arguments.of("<r><drawing><x:chart/></drawing></r>", "", Omission.EMBEDDED_CONTENT),
                 Arguments.of("<bookmarkStart @name='Fees'/><bookmarkStart @name='_GoBack'/>", "", Omission.BOOKMARKS),
-                Arguments.of("<r><commentReference/></r>", "", Omission.COMMENTS),
                 Arguments.of(
                         createRun("<rPrChange><rPr><vanish/></rPr></rPrChange>", "Fee"),
                         "Fee",

@@ -10,6 +10,7 @@ import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.comment.ThreadList;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -193,6 +194,8 @@ public final class FakeSequencer {
                     log.entries.size(),
                     log.content.getChecksum(),
                     DeltaCodec.encode(log.content.toDelta()));
+        } else if (request instanceof DocumentRequest.ListComments) {
+            return DocumentResponse.Comments.fromList(new ThreadList(log.entries.size(), List.of()));
         } else if (request instanceof DocumentRequest.ReadEntries read) {
             return readEntries(log, read);
         } else if (request instanceof DocumentRequest.SubmitEdit edit) {

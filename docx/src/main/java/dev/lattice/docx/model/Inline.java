@@ -21,6 +21,9 @@ public sealed interface Inline {
 
     record BookmarkEnd(String id) implements Inline {}
 
+    /** An end of a comment's range. A comment's reference counts as its end. */
+    record CommentMarker(String id, boolean isStart) implements Inline {}
+
     record NoteReference(WordDocument.NoteId note, RunFormat format) implements Inline {}
 
     /** @param drawing the shape without its paragraphs, or absent if it has other content too */

@@ -10,7 +10,8 @@ import java.util.Map;
  * @param notes the footnotes and endnotes that {@code body} refers to, in order
  * @param templateParts what an export writes back: see {@link dev.lattice.docx.Template}
  */
-public record WordDocument(List<Block> body, Map<NoteId, Note> notes, List<Element> templateParts) {
+public record WordDocument(
+        List<Block> body, Map<NoteId, Note> notes, List<Element> templateParts, List<WordComment> comments) {
     public record NoteId(boolean isEndnote, String id) {}
 
     /** @param format empty if the text has a custom mark */

@@ -72,6 +72,8 @@ final class BlockReader {
             case "sectPr" -> lastSection = context.retainElement(element);
             case "bookmarkStart", "bookmarkEnd" ->
                 story.pendingMarkers().add(InlineReader.readBookmark(element, context));
+            case "commentRangeStart", "commentRangeEnd" ->
+                story.pendingMarkers().add(InlineReader.readCommentMarker(element, context));
             case "altChunk" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
             case "r", "m:oMath", "m:oMathPara" -> readParagraph(Element.create("p", Map.of(), List.of(element)));
             case "sdtPr", "sdtEndPr" -> {}
@@ -146,7 +148,7 @@ final class BlockReader {
         for (Element child : parent.children()) {
             if (child.name().equals(name)) {
                 visitor.accept(child, outerRevisions);
-            } else if (child.name().startsWith("bookmark")) {
+            } else if (child.name().startsWith("bookmark") || child.name().startsWith("commentRange")) {
                 readBlock(child);
             } else if (!child.name().endsWith("Pr")) {
                 visitDescendants(
@@ -221,6 +223,7 @@ final class BlockReader {
     private static boolean isMarker(Inline inline) {
         return inline instanceof Inline.BookmarkStart
                 || inline instanceof Inline.BookmarkEnd
+                || inline instanceof Inline.CommentMarker
                 || inline instanceof Inline.FieldEnd;
     }
 

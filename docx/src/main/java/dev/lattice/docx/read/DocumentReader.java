@@ -48,7 +48,7 @@ public final class DocumentReader {
         readNotes(file, context, true, notes);
         List<Element> templateParts = new ArrayList<>(List.of(stylesRoot, numberingRoot, settings, lastSection));
         templateParts.addAll(TemplateReader.readParts(file, sections.getPartIds(), omissions));
-        return new WordDocument(blocks, notes, templateParts);
+        return new WordDocument(blocks, notes, templateParts, CommentReader.readComments(context));
     }
 
     private static void readNotes(

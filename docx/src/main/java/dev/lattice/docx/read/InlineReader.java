@@ -40,6 +40,8 @@ final class InlineReader {
         switch (element.name()) {
             case "r" -> readRun(element, revisions);
             case "bookmarkStart", "bookmarkEnd" -> inlines.add(readBookmark(element, context));
+            case "commentRangeStart", "commentRangeEnd", "commentReference" ->
+                inlines.add(readCommentMarker(element, context));
             case "hyperlink" -> readHyperlink(element, revisions);
             case "fldSimple" -> {
                 fields.beginField(Element.ABSENT);
@@ -68,6 +70,12 @@ final class InlineReader {
         String name = element.getAttribute("name");
         context.chargeNode(id.length() + name.length());
         return element.name().equals("bookmarkEnd") ? new Inline.BookmarkEnd(id) : new Inline.BookmarkStart(id, name);
+    }
+
+    static Inline readCommentMarker(Element element, ReadContext context) {
+        context.chargeNode(element.getAttribute("id").length());
+        return new Inline.CommentMarker(
+                element.getAttribute("id"), element.name().equals("commentRangeStart"));
     }
 
     private void readHyperlink(Element hyperlink, Set<Effect> revisions) {
@@ -108,7 +116,7 @@ final class InlineReader {
                     addSymbol(value, child.getAttribute("font"), style);
                 }
                 case "footnoteReference", "endnoteReference" -> readNoteReference(child, style);
-                case "commentReference" -> context.omissions().addOmission(Omission.COMMENTS);
+
                 case "drawing", "pict" -> readDrawing(child, style, revisions);
                 case "object", "contentPart" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
                 case "pgNum", "dayShort", "dayLong", "monthShort", "monthLong", "yearShort", "yearLong" ->

@@ -10,6 +10,7 @@ import dev.lattice.docx.xml.ElementWriter;
 import dev.lattice.docx.xml.Namespaces;
 import dev.lattice.docx.xml.XmlWriter;
 import dev.lattice.ot.Component;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.content.ObjectKind;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,7 +29,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes a content as a DOCX file, line by line. The bytes depend on the content alone: the entries have a fixed time, and are
+ * Writes a content as a DOCX file, line by line. The bytes depend on the content and the threads alone: the entries have a fixed time, and are
  * not compressed, because the output of a compressor depends on the machine's zlib.
  */
 public final class DocxExport {
@@ -58,7 +59,13 @@ public final class DocxExport {
 
     /** @throws DocxException if the parts exceed {@link DocxFormat#MAX_XML_BYTES} */
     public static void writeFile(Iterable<Component> content, OutputStream output, MemoryMeter meter) {
-        var context = new ExportContext(content, meter);
+        writeFile(content, List.of(), output, meter);
+    }
+
+    /** Also writes {@code threads}, which are in document order, as comments. */
+    public static void writeFile(
+            Iterable<Component> content, List<CommentThread> threads, OutputStream output, MemoryMeter meter) {
+        var context = new ExportContext(content, threads, meter);
         try (var archive = new ZipOutputStream(output)) {
             var export = new DocxExport(context, archive);
             export.addContentParts();
@@ -88,6 +95,14 @@ public final class DocxExport {
                         relationships,
                         xml -> notes.writeNotes(xml, kind, createBlockWriter(xml, relationships, notes, partIndex)));
             }
+        }
+        if (context.comments.hasComments()) {
+            addPart("comments", "comments", new Relationships(context.imagePaths), context.comments::writeComments);
+            addPart(
+                    "commentsExtended",
+                    "commentsExtended",
+                    new Relationships(context.imagePaths),
+                    context.comments::writeExtensions);
         }
         addPart("numbering", "numbering", new Relationships(context.imagePaths), context.lists::writeNumbering);
     }

@@ -4,10 +4,12 @@ import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Template;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.ot.Component;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.content.Layout;
 import dev.lattice.protocol.content.Line;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -21,11 +23,12 @@ final class ExportContext {
     final StyleSheet styles;
     final NumberingWriter lists;
     final TextBoxes boxes;
+    final CommentWriter comments;
     final Map<String, String> imagePaths = new LinkedHashMap<>();
     private final Map<String, Integer> sectionEndLines = new HashMap<>();
     private final Map<String, Integer> bookmarkNumbers = new HashMap<>();
 
-    ExportContext(Iterable<Component> content, MemoryMeter meter) {
+    ExportContext(Iterable<Component> content, List<CommentThread> threads, MemoryMeter meter) {
         String templateValue = "";
         for (Component component : content) {
             templateValue = component.attributes().getString("template");
@@ -35,6 +38,7 @@ final class ExportContext {
         styles = new StyleSheet(template);
         lists = new NumberingWriter(template.getPart("numbering"), styles.getStyles());
         boxes = new TextBoxes(template);
+        comments = new CommentWriter(content, threads, meter);
         layout.visitBlocks(block -> {
             block.visitLines(boxes::addLine);
             block.visitLines(lists::addLine);

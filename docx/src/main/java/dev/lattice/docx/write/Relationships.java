@@ -13,6 +13,8 @@ import java.util.Optional;
 
 /** The relationships of one part. A part is written twice, so adding one again changes nothing. */
 final class Relationships {
+    private static final String WORD_2013_TYPES = "http://schemas.microsoft.com/office/2011/relationships";
+
     private record Target(String type, String path) {}
 
     private final Map<String, Target> targets = new LinkedHashMap<>();
@@ -65,7 +67,8 @@ final class Relationships {
     void writeTo(XmlWriter xml) {
         xml.appendMarkup("<Relationships xmlns=\"http://schemas.openxmlformats.org/package/2006/relationships\">");
         targets.forEach((id, target) -> xml.appendMarkup("<Relationship Id=\"" + id + "\" Type=\"")
-                .appendMarkup(Namespaces.RELATIONSHIPS + "/" + target.type + "\" Target=\"")
+                .appendMarkup((target.type.equals("commentsExtended") ? WORD_2013_TYPES : Namespaces.RELATIONSHIPS)
+                        + "/" + target.type + "\" Target=\"")
                 .appendText(target.path)
                 .appendMarkup(target.type.equals("hyperlink") ? "\" TargetMode=\"External\"/>" : "\"/>"));
         xml.appendMarkup("</Relationships>");

@@ -61,6 +61,7 @@ final class RunWriter {
         Map<Integer, List<String>> ends = bookmarks.keySet().stream()
                 .collect(Collectors.groupingBy(
                         id -> context.layout.findBookmark(id).orElseThrow().endRun()));
+        int offset = 0;
         for (int index = 0; index <= line.runs().size(); index++) {
             for (String id : starts.getOrDefault(index, List.of())) {
                 xml.appendMarkup("<w:bookmarkStart w:id=\"" + context.getBookmarkNumber(id) + "\" w:name=\""
@@ -70,9 +71,12 @@ final class RunWriter {
                 xml.appendMarkup("<w:bookmarkEnd w:id=\"" + context.getBookmarkNumber(id) + "\"/>");
             }
             if (index < line.runs().size()) {
-                writeLinkedRun(line, style, line.runs().get(index));
+                Component run = line.runs().get(index);
+                context.comments.writeRun(xml, line, offset, run, part -> writeLinkedRun(line, style, part));
+                offset += run.length();
             }
         }
+        context.comments.finishLine(xml, line, offset);
     }
 
     /** Writes the start of a field, up to its result. Each run has {@code properties}. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class XmlReader {
     private static final Set<String> TEXT_ELEMENTS =
             Set.of("t", "delText", "instrText", "m:t", "other:posOffset", "other:align");
+    private static final Set<String> THREAD_ATTRIBUTES = Set.of("paraId", "paraIdParent", "done");
     static final int ELEMENT_BYTES = 120;
     static final int STRING_BYTES = 64;
     /** A buffer of UTF-16 code units that doubles, and its copy. */
@@ -34,6 +35,7 @@ public final class XmlReader {
     private long treeBytes;
     private long tokenBytes;
     private long maxTokenBytes;
+    private boolean isCommentPart;
 
     /** @param bodyVisitor receives each child of {@code body}, which is then released instead of being added to the tree */
     public XmlReader(MemoryMeter meter, Consumer<Element> bodyVisitor) {
@@ -59,6 +61,7 @@ public final class XmlReader {
         Element root = Element.ABSENT;
         while (parser.hasNext()) {
             if (readEvent(parser) == XMLStreamConstants.START_ELEMENT) {
+                isCommentPart = parser.getLocalName().startsWith("comments");
                 root = readElement(parser, 1);
             }
         }
@@ -124,13 +127,18 @@ public final class XmlReader {
             chargeTree(STRING_BYTES + 2L * value.length());
             String namespace = Objects.toString(parser.getAttributeNamespace(index), "");
             String prefix = Namespaces.getPrefix(namespace);
-            if (namespace.isEmpty() || prefix.equals("w") || prefix.equals("m")) {
+            if (namespace.isEmpty() || prefix.equals("w") || prefix.equals("m") || isThreadAttribute(name)) {
                 attributes.put(name, value);
             } else if (!prefix.isEmpty()) {
                 attributes.put(prefix + ":" + name, value);
             }
         }
         return attributes.size() > 1 ? attributes : Map.copyOf(attributes);
+    }
+
+    /** These attributes of Word's extensions link comments to threads. Elsewhere they are dropped, since an export could not write them back. */
+    private boolean isThreadAttribute(String name) {
+        return isCommentPart && THREAD_ATTRIBUTES.contains(name);
     }
 
     /** The fallback says the same in older markup, except that it may lose a text box or a custom number format. */

@@ -4,9 +4,11 @@ import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.write.DocxExport;
 import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.content.Layout;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -40,12 +42,16 @@ public enum ExportFormat {
         return extension;
     }
 
-    /** @param meter gets the memory that the export holds beyond its input and its output */
-    public void writeFile(String title, ChunkedDelta content, OutputStream output, MemoryMeter meter) {
+    /**
+     * @param threads only DOCX has them
+     * @param meter gets the memory that the export holds beyond its input and its output
+     */
+    public void writeFile(
+            String title, ChunkedDelta content, List<CommentThread> threads, OutputStream output, MemoryMeter meter) {
         switch (this) {
             case TEXT -> TextExport.writeText(new Layout(content, meter::addBytes), output);
             case HTML -> HtmlExport.writeHtml(title, new Layout(content, meter::addBytes), output);
-            case DOCX -> DocxExport.writeFile(content, output, meter);
+            case DOCX -> DocxExport.writeFile(content, threads, output, meter);
             case JSON -> ContentDigest.writeCanonicalForm(content, output);
         }
     }

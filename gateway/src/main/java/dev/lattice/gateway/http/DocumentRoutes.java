@@ -23,7 +23,12 @@ final class DocumentRoutes {
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute(
-                    "PUT", "/v1/documents/{id}", Role.EDITOR, MAX_CREATE_BODY_BYTES, DocumentRoutes::createDocument),
+                            "PUT",
+                            "/v1/documents/{id}",
+                            Role.EDITOR,
+                            MAX_CREATE_BODY_BYTES,
+                            DocumentRoutes::createDocument)
+                    .withQueryParameters(DocxComments.PARAMETER),
             new ApiRoute("GET", "/v1/documents/{id}", Role.VIEWER, 0, DocumentRoutes::readDocument)
                     .withQueryParameters("seq", "time"),
             new ApiRoute(

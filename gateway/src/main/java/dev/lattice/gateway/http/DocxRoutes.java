@@ -31,13 +31,16 @@ final class DocxRoutes {
     private DocxRoutes() {}
 
     static CompletableFuture<ApiResponse> importDocument(ApiCall call) {
-        return call.parseBodyMetered(DocxRoutes::parseFile)
-                .thenCompose(file -> ContentUpload.createDocument(call, file.content())
-                        .thenApply(committed -> ApiResponse.createJson(201, json -> {
-                            json.writeStringField("id", call.getDocumentId());
-                            json.writeNumberField("seq", committed.seq());
-                            writeOmissions(json, file.omissions());
-                        })));
+        return call.parseBodyMetered(DocxRoutes::parseFile).thenCompose(file -> {
+            DocxComments.Selection selection = DocxComments.selectThreads(call, file);
+            return ContentUpload.createDocument(call, file.content())
+                    .thenCompose(committed -> DocxComments.storeThreads(call, committed.seq(), selection.threads())
+                            .thenApply(stored -> ApiResponse.createJson(201, json -> {
+                                json.writeStringField("id", call.getDocumentId());
+                                json.writeNumberField("seq", committed.seq());
+                                writeOmissions(json, selection.omissions());
+                            })));
+        });
     }
 
     private static CompletableFuture<ApiResponse> convertFile(ApiCall call) {
@@ -47,7 +50,7 @@ final class DocxRoutes {
                         () -> call.renderJson(file.content().size(), json -> {
                             json.writeFieldName("content");
                             DeltaJson.writePieces(json, new ChunkedDelta(file.content())::forEach);
-                            writeOmissions(json, file.omissions());
+                            writeOmissions(json, file.listOmissionsWithout(file.threads()));
                         })));
     }
 

@@ -8,6 +8,7 @@ import dev.lattice.gateway.export.ExportFormat;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class LifecycleRoutes {
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument)
-                    .withQueryParameters("format", "seq", "time"),
+                    .withQueryParameters("format", "seq", "time", DocxComments.PARAMETER),
             new ApiRoute(
                     "POST",
                     "/v1/documents/{id}/freeze",
@@ -49,19 +50,25 @@ final class LifecycleRoutes {
         ExportFormat format = ExportFormat.findFormat(
                         call.findQueryParameter("format").orElse("text"))
                 .orElseThrow(() -> Json.createMalformed("Parameter format must be text, html, json or docx"));
+        if (format == ExportFormat.DOCX) {
+            return DocxComments.readVersion(call)
+                    .thenCompose(source -> call.convertOffLoop(
+                            source.version().chunks().size(),
+                            () -> createExport(call, source.version(), source.threads(), format)));
+        }
         return HistoryRoutes.readSelectedVersion(call)
-                .thenCompose(version -> format == ExportFormat.DOCX
-                        ? call.convertOffLoop(version.chunks().size(), () -> createExport(call, version, format))
-                        : call.convertInPieces(version.chunks().size(), () -> createExport(call, version, format)));
+                .thenCompose(version -> call.convertInPieces(
+                        version.chunks().size(), () -> createExport(call, version, List.of(), format)));
     }
 
-    private static ApiResponse createExport(ApiCall call, DocumentResponse.Content version, ExportFormat format) {
+    private static ApiResponse createExport(
+            ApiCall call, DocumentResponse.Content version, List<CommentThread> threads, ExportFormat format) {
         String documentId = call.getDocumentId();
         return call.renderResponse(
                         version.chunks().size(),
                         format.getContentType(),
                         output -> format.writeFile(
-                                documentId, new ChunkedDelta(version.chunks()), output, output::reserveBytes))
+                                documentId, new ChunkedDelta(version.chunks()), threads, output, output::reserveBytes))
                 .withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
                 .withHeader(
                         "Content-Disposition",

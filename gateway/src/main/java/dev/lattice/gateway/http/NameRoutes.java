@@ -31,7 +31,7 @@ final class NameRoutes {
     }
 
     /** Returns the user who froze the document, if any. */
-    private static CompletableFuture<List<String>> readFreezeUsers(ApiCall call) {
+    static CompletableFuture<List<String>> readFreezeUsers(ApiCall call) {
         return call.requestOwner(new DocumentRequest.ReadFreeze(), DocumentResponse.Frozen.class)
                 .thenApply(freeze -> List.of(freeze.user()))
                 .exceptionally(failure -> {

@@ -143,6 +143,7 @@ class DocumentExportTest {
         assertThatThrownBy(() -> format.writeFile(
                         "deal",
                         new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))),
+                        List.of(),
                         OutputStream.nullOutputStream(),
                         byteCount -> {
                             reservedBytes[0] += byteCount;
@@ -225,8 +226,8 @@ class DocumentExportTest {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThatThrownBy(() ->
-                        ExportFormat.HTML.writeFile("deal", encoded, OutputStream.nullOutputStream(), byteCount -> {}))
+        assertThatThrownBy(() -> ExportFormat.HTML.writeFile(
+                        "deal", encoded, List.of(), OutputStream.nullOutputStream(), byteCount -> {}))
                 .hasMessageContaining("exceeds");
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(400_000_000);
@@ -249,7 +250,11 @@ class DocumentExportTest {
     static String renderFile(ExportFormat format, Delta content) {
         var output = new ByteArrayOutputStream();
         format.writeFile(
-                "deal", new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))), output, byteCount -> {});
+                "deal",
+                new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))),
+                List.of(),
+                output,
+                byteCount -> {});
         return output.toString(StandardCharsets.UTF_8);
     }
 }

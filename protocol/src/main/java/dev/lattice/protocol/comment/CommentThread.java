@@ -19,6 +19,13 @@ public record CommentThread(
     /** The side of a thread that every reader gets, and that of a user without one. */
     public static final String SHARED = "";
 
+    public static final int MAX_BYTES = 256 << 10;
+
+    /** These two limits apply to the shared threads, and to those of each side, separately. */
+    public static final int MAX_SIDE_COUNT = 10_000;
+
+    public static final int MAX_SIDE_BYTES = 8 << 20;
+
     public static CommentThread createThread(
             String side, int start, int end, boolean isResolved, List<Comment> comments) {
         return new CommentThread(comments.get(0).id(), side, 1, start, end, isResolved, comments);

@@ -21,12 +21,6 @@ import java.util.stream.Stream;
 
 /** Computes the threads that one request changes. It reads only the sides that the request's user may read. */
 final class ThreadEditor {
-    /** These three limits apply to the shared threads, and to those of each side, separately. */
-    static final int MAX_THREAD_COUNT = 10_000;
-
-    static final int MAX_SIDE_BYTES = 8 << 20;
-    static final int MAX_THREAD_BYTES = 256 << 10;
-
     private static final int MAX_CHANGE_ID_COUNT = 1_000;
     private static final int MAX_QUOTE_LENGTH = 64;
 
@@ -220,7 +214,7 @@ final class ThreadEditor {
         for (StoredThread stored : changed) {
             StoredThread previous = threads.put(stored.thread().id(), stored);
             int byteCount = countBytes(stored);
-            requireWithinLimit("thread's byteCount", byteCount, MAX_THREAD_BYTES);
+            requireWithinLimit("thread's byteCount", byteCount, CommentThread.MAX_BYTES);
             addedBytes += byteCount - (previous == null ? 0 : countBytes(previous));
         }
         if (addedBytes > 0) {
@@ -230,13 +224,13 @@ final class ThreadEditor {
                     threads.values().stream()
                             .mapToLong(ThreadEditor::countBytes)
                             .sum(),
-                    MAX_SIDE_BYTES);
+                    CommentThread.MAX_SIDE_BYTES);
             requireWithinLimit(
                     owner + "threadCount",
                     threads.values().stream()
                             .filter(stored -> !stored.thread().isDeleted())
                             .count(),
-                    MAX_THREAD_COUNT);
+                    CommentThread.MAX_SIDE_COUNT);
         }
     }
 
