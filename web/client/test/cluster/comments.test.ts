@@ -1,7 +1,14 @@
 // Comments through real gateways. `AnchorTrackerTest` and `CommentTest` in the sequencer have the rules.
+import { readdir, readFile } from "node:fs/promises";
+import path from "node:path";
 import { afterAll, beforeAll, expect, it, onTestFinished } from "vitest";
 import WebSocket from "ws";
-import { startLocalCluster, type LocalCluster, type TokenOptions } from "../../../test-support/local-cluster.js";
+import {
+  runLattice,
+  startLocalCluster,
+  type LocalCluster,
+  type TokenOptions,
+} from "../../../test-support/local-cluster.js";
 import { ByteReader } from "../../src/protocol/byte-reader.js";
 import { encodeOpen } from "../../src/protocol/client-messages.js";
 import { type CommentThread, Delta, LatticeClient, type LatticeDocument } from "../../src/node.js";
@@ -56,8 +63,8 @@ function describeThreads(copy: LatticeDocument): string[] {
   });
 }
 
-async function sendRequest(user: User, method: string, path: string, body?: unknown, headers = {}) {
-  const response = await fetch(`${cluster.gatewayUrls[0]}/v1/documents/${path}`, {
+async function sendRequest(user: User, method: string, subpath: string, body?: unknown, headers = {}) {
+  const response = await fetch(`${cluster.gatewayUrls[0]}/v1/documents/${subpath}`, {
     method,
     headers: { authorization: `Bearer ${tokens[user]}`, ...headers },
     body: body === undefined ? undefined : JSON.stringify(body),
@@ -255,6 +262,33 @@ it("exports private threads only to their side, and never shares them in an impo
   const plainFile = await exportFile("bea", "none");
   await clients.operator.getHistory("word").freezeDocument("latest");
   expect(await exportFile("bea")).toEqual(plainFile);
+});
+
+it("restores comments from a backup and from the archive, erases them with the document, and logs none", async () => {
+  const runAdmin = (...flags: string[]) => runLattice("admin", ...flags, "--data-dir", cluster.dataDirectory);
+  const readRestoredThreads = async (source: string, seq: number) => {
+    await runAdmin("restore", path.join(cluster.dataDirectory, source), "--document", "stored");
+    const copy = await clients.bea.openDocument(`stored-restored-${seq}`);
+    await copy.comments.loadThreads();
+    return describeThreads(copy);
+  };
+  const { bea } = await openCopies("stored");
+  const threadId = await addThread(bea, "250", "Secret", true);
+  await runAdmin("backup", path.join(cluster.dataDirectory, "backup"));
+  await bea.comments.addReply(threadId, "Secret reply");
+  await bea.submit(new Delta().insert("1. "));
+
+  expect(await readRestoredThreads("backup", 1)).toEqual(["250: Secret"]);
+  await expect
+    .poll(() => readRestoredThreads("archive", 2), { timeout: 60_000 })
+    .toEqual(["250: Secret / Secret reply"]);
+  await clients.operator.deleteDocument("stored");
+  // This fails if a replica has any value beside a tombstone.
+  expect(await runAdmin("verify")).toContain("VERIFIED");
+  const logNames = (await readdir(cluster.dataDirectory)).filter((name) => name.endsWith(".log"));
+  expect(logNames).toContain("gateway-1.log");
+  for (const name of logNames)
+    expect(await readFile(path.join(cluster.dataDirectory, name), "utf8")).not.toContain("Secret");
 });
 
 it("keeps comments through the loss of the owner, and tells a copy that was offline", async () => {
