@@ -120,7 +120,7 @@ describe("history", () => {
     const readWordings = async (historyFrom: number) => {
       const id = `wordings-from-${historyFrom}`;
       await adminClient.createDocument(id, "Pay 260,000 now\n");
-      const submitEdit = (client: LatticeClient, delta: Delta) =>
+      const submitEdit = (client: Pick<LatticeClient, "requestJson">, delta: Delta) =>
         client.requestJson(`/v1/documents/${id}/edits`, {
           method: "POST",
           body: { clientId: "c", clientSeq: 1, baseSeq: 2, delta },

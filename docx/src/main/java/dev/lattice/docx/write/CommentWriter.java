@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * text, because an empty one, such as that of a merged cell, may not be written.
  */
 final class CommentWriter {
-    private static final String DECLARATIONS = Namespaces.DECLARATIONS + """
-            \sxmlns:mc="http://schemas.openxmlformats.org/markup-compatibility/2006"\
-            \sxmlns:w14="http://schemas.microsoft.com/office/word/2010/wordml"\
-            \sxmlns:w15="http://schemas.microsoft.com/office/word/2012/wordml" mc:Ignorable="w14 w15\"""";
+    private static final String DECLARATIONS = Namespaces.DECLARATIONS
+            + " xmlns:mc=\"http://schemas.openxmlformats.org/markup-compatibility/2006\""
+            + " xmlns:w14=\"http://schemas.microsoft.com/office/word/2010/wordml\""
+            + " xmlns:w15=\"http://schemas.microsoft.com/office/word/2012/wordml\" mc:Ignorable=\"w14 w15\"";
 
     /** Comments, bookmarks and tracked changes share one space of IDs. */
     private static final int FIRST_ID = 1_000_000_000;

@@ -133,8 +133,9 @@ class AnchorTrackerTest {
         createDocument(createText(60));
         List<String> quotes = new ArrayList<>();
         for (int start = 2; start < 55; start += 12) {
-            addThread(start, start + 1 + random.nextInt(8));
-            quotes.add(threads.get((long) threads.size()).quote());
+            int end = start + 1 + random.nextInt(8);
+            addThread(start, end);
+            quotes.add(text.substring(start, end));
         }
         for (int step = 0; step < 12; step++) {
             String quote = quotes.get(random.nextInt(quotes.size()));
