@@ -45,7 +45,17 @@ public record Grant(
             long expiresAtMillis,
             long issuedAtMillis,
             long notBeforeMillis) {
-        this(user, name, scope, role, history, expiresAtMillis, issuedAtMillis, notBeforeMillis, CommentThread.SHARED, 0);
+        this(
+                user,
+                name,
+                scope,
+                role,
+                history,
+                expiresAtMillis,
+                issuedAtMillis,
+                notBeforeMillis,
+                CommentThread.SHARED,
+                0);
     }
 
     Grant withoutIssueTime() {

@@ -138,7 +138,7 @@ final class DocumentOpening {
                     ErrorCode.UNAVAILABLE, "This gateway has not received the cluster's resume key"));
             return;
         }
-        if (claims == null && missedCount > 0 && !grant.getHistoryVersions().contains(request.seq())) {
+        if (claims == null && missedCount > 0 && !grant.getHistoryVersions().contains(Math.max(1, request.seq()))) {
             session.fail(new RefusalException(
                     ErrorCode.HISTORY_FORBIDDEN,
                     "Resuming from seq=" + request.seq() + " requires its resume token or the history permission"));
