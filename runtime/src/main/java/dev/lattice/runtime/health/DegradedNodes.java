@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * The nodes of one role and cell that should lose their work: those that most observers report as outliers, each until a
- * probation has passed without such reports. At most a third are degraded, and these are the worst ones now. Every member
- * computes this from the same reports.
+ * probation has passed without such reports. At most a third are degraded, these are the worst ones now, and their delay
+ * exceeds the {@link EvictionCost}. Every member computes this from the same reports.
  */
 final class DegradedNodes {
     static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -27,32 +27,21 @@ final class DegradedNodes {
 
     private static final int MAX_SHARE_DIVISOR = 3;
 
-    /** After an eviction, the others take over its clients or shards for about this long, which can make them outliers. */
-    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(60);
-
-    /** An outlier needs three slow seconds, so one that is reported this soon after an eviction was slow before it. */
-    private static final long COINCIDENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** The least delay of a slow link. */
+    private static final long SLOW_LINK_MILLIS = TimeUnit.NANOSECONDS.toMillis(OutlierDetector.SLOW_NANOS);
 
     /** A node's latest eviction. {@code lastReportNanos} is when it was last an outlier during that. */
-    private record Eviction(long startNanos, long lastReportNanos, long probationNanos) {
+    private record Eviction(long lastReportNanos, long probationNanos) {
         long getEndNanos() {
             return lastReportNanos + probationNanos;
-        }
-
-        /** Returns whether the node recovered as soon as it had lost its work. Reports last 6 s longer than their cause. */
-        boolean suggestsOverload() {
-            return lastReportNanos - startNanos < 2 * FIRST_PROBATION_NANOS;
         }
     }
 
     private final Map<String, Eviction> evictions = new HashMap<>();
+    private final EvictionCost cost = new EvictionCost();
     private Map<String, Long> delayMillisByOutlier = Map.of();
+    private Set<String> workingIds = Set.of();
     private List<String> nodeIds = List.of();
-
-    /** The nodes that any observer has reported at about {@link #settlingStartNanos}. */
-    private final Set<String> suspectIds = new HashSet<>();
-
-    private long settlingStartNanos = Long.MIN_VALUE / 2;
 
     /** Returns the degraded nodes, in the order of their IDs. */
     List<String> listNodeIds() {
@@ -75,15 +64,12 @@ final class DegradedNodes {
             Map<String, Long> slowLinkEnds) {
         evictions.values().removeIf(eviction -> nowNanos - eviction.getEndNanos() > HISTORY_NANOS);
         delayMillisByOutlier = findMajorityOutliers(memberIds, reports);
-        if (delayMillisByOutlier.isEmpty()) {
+        cost.recordOutliers(nowNanos, workingIds, delayMillisByOutlier, reports);
+        boolean hasMajorityOutlier = !delayMillisByOutlier.isEmpty();
+        if (!hasMajorityOutlier) {
             delayMillisByOutlier = new TreeMap<>(slowLinkEnds);
             delayMillisByOutlier.keySet().retainAll(memberIds);
         }
-        if (nowNanos - settlingStartNanos <= COINCIDENCE_NANOS) {
-            reports.forEach(report -> suspectIds.addAll(report.keySet()));
-            suspectIds.addAll(delayMillisByOutlier.keySet());
-        }
-        boolean isSettling = nowNanos - settlingStartNanos < SETTLING_NANOS;
         boolean hasHealthyPeer =
                 memberIds.size() == 1 ? hasForeignPeer : delayMillisByOutlier.size() < memberIds.size();
         List<String> degradedIds = Stream.concat(
@@ -91,30 +77,24 @@ final class DegradedNodes {
                                 .filter(nodeId -> memberIds.contains(nodeId) && isOnProbation(nodeId, nowNanos)),
                         delayMillisByOutlier.keySet().stream())
                 .distinct()
-                .sorted(Comparator.comparingLong(nodeId -> -computePriority(nodeId, nowNanos)))
-                .limit(hasHealthyPeer ? computeCap(memberIds.size(), isSettling) : 0)
+                .sorted(Comparator.comparingLong(nodeId -> -computePriority(nodeId)))
+                .limit(hasHealthyPeer ? Math.max(1, memberIds.size() / MAX_SHARE_DIVISOR) : 0)
+                // This follows the cap, so that a node that its peer's work has overloaded returns that work.
+                .filter(nodeId -> nodeIds.contains(nodeId)
+                        || cost.isExceededBy(
+                                nowNanos,
+                                hasMajorityOutlier ? delayMillisByOutlier.getOrDefault(nodeId, 0L) : SLOW_LINK_MILLIS))
                 .sorted()
                 .toList();
         degradedIds.stream()
                 .filter(delayMillisByOutlier::containsKey)
                 .forEach(nodeId -> restartProbation(nodeId, nowNanos));
-        if (!isSettling && !nodeIds.containsAll(degradedIds)) {
-            settlingStartNanos = nowNanos;
-            suspectIds.clear();
+        if (!nodeIds.containsAll(degradedIds) || !memberIds.containsAll(workingIds)) {
+            cost.recordTakeover(nowNanos, delayMillisByOutlier.keySet());
         }
         nodeIds = degradedIds;
-    }
-
-    /** While an eviction settles, a node that has become slow since can replace a degraded one, but adds to none. */
-    private long computeCap(int memberCount, boolean isSettling) {
-        long cap = memberCount / MAX_SHARE_DIVISOR;
-        if (isSettling) {
-            long suspectCount = delayMillisByOutlier.keySet().stream()
-                    .filter(nodeId -> suspectIds.contains(nodeId) && !nodeIds.contains(nodeId))
-                    .count();
-            cap = Math.min(cap, nodeIds.size() + suspectCount);
-        }
-        return Math.max(1, cap);
+        workingIds = new HashSet<>(memberIds);
+        nodeIds.forEach(workingIds::remove);
     }
 
     private static Map<String, Long> findMajorityOutliers(
@@ -132,18 +112,9 @@ final class DegradedNodes {
         return delays;
     }
 
-    /**
-     * Ranks the candidates for the cap. A degraded node yields only to one with twice its delay, so that two slow nodes do
-     * not alternate. A load that overwhelms any node would circulate, so a node that it has passed through displaces
-     * nobody until its own probation would have ended.
-     */
-    private long computePriority(String nodeId, long nowNanos) {
-        long delayMillis = delayMillisByOutlier.getOrDefault(nodeId, 0L);
-        if (nodeIds.contains(nodeId)) {
-            return 2 * delayMillis;
-        }
-        Eviction previous = evictions.get(nodeId);
-        return previous != null && previous.suggestsOverload() && nowNanos < previous.getEndNanos() ? -1 : delayMillis;
+    /** Ranks the candidates for the cap. A degraded node yields only to twice its delay, so that two slow nodes do not alternate. */
+    private long computePriority(String nodeId) {
+        return (nodeIds.contains(nodeId) ? 2 : 1) * delayMillisByOutlier.getOrDefault(nodeId, 0L);
     }
 
     private boolean isOnProbation(String nodeId, long nowNanos) {
@@ -153,14 +124,9 @@ final class DegradedNodes {
 
     private void restartProbation(String nodeId, long nowNanos) {
         Eviction previous = evictions.get(nodeId);
-        Eviction current;
-        if (previous == null) {
-            current = new Eviction(nowNanos, nowNanos, FIRST_PROBATION_NANOS);
-        } else if (nodeIds.contains(nodeId)) {
-            current = new Eviction(previous.startNanos(), nowNanos, previous.probationNanos());
-        } else {
-            current = new Eviction(nowNanos, nowNanos, Math.min(MAX_PROBATION_NANOS, 2 * previous.probationNanos()));
-        }
-        evictions.put(nodeId, current);
+        long probationNanos = previous == null
+                ? FIRST_PROBATION_NANOS
+                : Math.min(MAX_PROBATION_NANOS, (nodeIds.contains(nodeId) ? 1 : 2) * previous.probationNanos());
+        evictions.put(nodeId, new Eviction(nowNanos, probationNanos));
     }
 }

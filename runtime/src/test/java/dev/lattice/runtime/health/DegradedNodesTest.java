@@ -63,12 +63,14 @@ class DegradedNodesTest {
     }
 
     @Test
-    void loadThatOverwhelmsEveryNodeMovesAtLengtheningIntervals() {
+    void loadThatOverwhelmsEveryNodeMovesAboutOnceAMinute() {
         String loadedId = "a";
         int evictionCount = 0;
         while (nowSeconds < 600) {
             if (judge("abc", loadedId).equals(loadedId)) {
                 evictionCount++;
+                // The next owner is an outlier after three slow seconds.
+                nowSeconds += 2;
                 loadedId = loadedId.equals("a") ? "b" : "a";
             }
         }
@@ -132,11 +134,12 @@ class DegradedNodesTest {
     }
 
     @Test
-    void nodesThatBecomeSlowAfterEvictionAddToItOnlyOnceItHasSettled() {
+    void nodesThatBecomeSlowAfterEvictionAddToItOnlyOnceItsCostHasHalved() {
         while (nowSeconds < 4) {
             judge("abcdefghi", "aa");
         }
-        while (nowSeconds < 60) {
+        // The last report that counts toward the cost is 14 s after the eviction.
+        while (nowSeconds < 74) {
             assertThat(judge("abcdefghi", "aabc")).isEqualTo("a");
         }
         assertThat(judge("abcdefghi", "aabc")).isEqualTo("abc");
@@ -144,19 +147,70 @@ class DegradedNodesTest {
 
     @Test
     void nodeThatWasSlowBeforeEvictionJoinsIt() {
-        judge("abcdefghi", "a", "ab", "a");
-        judge("abcdefghi", "a", "ab", "a");
-        nowSeconds += 10;
+        String slowLink = "a" + "b".repeat(100);
+        judge("abcdefghi", "a", slowLink, "a");
+        judge("abcdefghi", "a", slowLink, "a");
+        nowSeconds += 2;
 
-        assertThat(judge("abcdefghi", "abc", "abc", "abc")).isEqualTo("ab");
+        assertThat(judge("abcdefghi", slowLink + "c", slowLink + "c", slowLink + "c"))
+                .isEqualTo("ab");
     }
 
     @Test
-    void muchSlowerNodeReplacesEvictedOneThatIsSettling() {
+    void nodeThatBecomesSlowLongAfterEvictionJoinsIt() {
         judge("abcdefghi", "a");
         nowSeconds += 10;
 
-        assertThat(judge("abcdefghi", "abbb")).isEqualTo("b");
+        assertThat(judge("abcdefghi", "ab")).isEqualTo("ab");
+    }
+
+    @Test
+    void nodeThatEvictionOverloadsReturnsTheWorkInsteadOfBeingEvicted() {
+        judge("abc", "a");
+        nowSeconds += 3;
+
+        assertThat(judge("abc", "abbb")).isEmpty();
+        nowSeconds += 20;
+        assertThat(judge("abc", "ccccc")).isEmpty();
+        assertThat(judge("abc", "cccccc")).isEqualTo("c");
+    }
+
+    @Test
+    void survivorThatLossOfItsPeerOverloadsIsNotEvicted() {
+        judge("abc", "");
+        judge("bc", "");
+        nowSeconds += 3;
+
+        assertThat(judge("bc", "bbb")).isEmpty();
+    }
+
+    @Test
+    void silentNodeIsEvictedWhateverTheCost() {
+        judge("abc", "a");
+        nowSeconds += 3;
+        assertThat(judge("abc", "b".repeat(1_400))).isEmpty();
+
+        assertThat(judge("abc", "c".repeat(1_500))).isEqualTo("c");
+    }
+
+    /** On real machines, each eviction made a peer an outlier 5 s later, and the cell evicted its three nodes in turn. */
+    @Test
+    void overloadedCellDoesNotEvictItsNodesInTurn() {
+        String degradedId = "";
+        long changeSeconds = 0;
+        int evictionCount = 0;
+        while (nowSeconds < 120) {
+            String nextId = degradedId.equals("a") ? "b" : degradedId.equals("b") ? "c" : "a";
+            boolean isOverloaded = !degradedId.isEmpty() && nowSeconds - changeSeconds >= 4;
+            String report = isOverloaded ? nextId.repeat(200) : degradedId.isEmpty() ? "a".repeat(10) : "";
+            String currentId = judge("abc", report);
+            if (!currentId.equals(degradedId)) {
+                evictionCount += currentId.length();
+                changeSeconds = nowSeconds;
+                degradedId = currentId;
+            }
+        }
+        assertThat(evictionCount).isEqualTo(1);
     }
 
     /** Advances by one second, and returns the degraded nodes. */
