@@ -36,6 +36,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
 | [degraded-nodes](degraded-nodes.md) | One outlier rule that takes the work from a slow node |
 | [site-faults](site-faults.md) | Slow, lossy, one-way and flapping links between sites; evictions that caused evictions |
+| [eviction-cost](eviction-cost.md) | Why an overloaded cell no longer evicts its nodes in turn |
 | [judging-nodes](judging-nodes.md) | Noticing stalls and loss, evicting the worst node, and probing within cells |
 | [latency-split](latency-split.md) | Measuring the latency that users get, and dividing it among client, gateway, owner and replicas |
 | [cells](cells.md) | Groups of sequencers and gateways, routing by document, and co-location |

@@ -28,7 +28,7 @@
 - **Flapping.** A lost sequencer is no member, so it never had a probation. Giving it one was rejected: the monitor cannot tell a cut from a restart, and a cluster would be unhealthy after every second restart. The log knows incarnations, so `Peer` doubles its stable period.
   Clients still return to the site's gateways after their own doubling delay, and each such return can cost one pause of 1.4 s.
 - **Moves.** A degraded gateway asked all clients to move at once, although about 95% of the peak's connections are idle. Active documents now go first and idle clients over 60 s, so an eviction of 11 s moves a fifth of them.
-- **Cascades.** For 60 s after an eviction, the number of degraded nodes grows only by those that some observer reported within 2 s of it. A node that fails independently in that minute must be twice as slow as the degraded one to replace it, or wait.
+- **Cascades** ([since replaced](eviction-cost.md)). For 60 s after an eviction, the number of degraded nodes grows only by those that some observer reported within 2 s of it. A node that fails independently in that minute must be twice as slow as the degraded one to replace it, or wait.
 
 The moves and cascades have unit tests only. The cascade itself needs many machines, and was not repeated.
 
