@@ -5,6 +5,7 @@ import dev.lattice.loadgen.BenchJson;
 import dev.lattice.loadgen.check.DocumentReader;
 import dev.lattice.loadgen.typing.ContractText;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
@@ -33,6 +36,7 @@ public final class GatewayApi implements DocumentReader {
 
     public record Placement(long epoch, String owner, List<String> replicas) {}
 
+    private final Target target;
     private final List<URI> gatewayUrls;
     private final String authorization;
     private final HttpClient client;
@@ -42,19 +46,31 @@ public final class GatewayApi implements DocumentReader {
     private final ThreadLocal<Integer> gatewayIndex = ThreadLocal.withInitial(this::drawGatewayIndex);
 
     public GatewayApi(Target target) throws IOException {
+        this(target, target.createSingleThreadHttpClient());
+    }
+
+    private GatewayApi(Target target, HttpClient client) {
+        this.target = target;
+        this.client = client;
         gatewayUrls = target.gatewayUrls();
         // A user of its own keeps the processes of one run from sharing the per-user limits.
         authorization = "Bearer "
                 + target.tokens()
                         .issueAdminToken(
                                 "bench-admin-" + ThreadLocalRandom.current().nextInt(1 << 30));
-        client = target.createHttpClient();
+    }
+
+    /** Returns an API that shares the connections of this one, but not its per-user limits. */
+    GatewayApi withNewUser() {
+        return new GatewayApi(target, client);
     }
 
     /** Creates a generated contract of {@code characters} code units, and returns false if the ID already exists. */
     public boolean createDocument(String documentId, int characters) {
-        String body = "{\"content\":" + ContractText.generateContentJson(documentId, characters) + "}";
-        HttpResponse<byte[]> response = sendRequest("PUT", documentId, body, RETRY_TIMEOUT);
+        var json = new ByteWriter(64 + characters * 3 / 2).writeRaw("{\"content\":".getBytes(StandardCharsets.UTF_8));
+        ContractText.writeContentJson(json, documentId, characters).writeByte('}');
+        HttpResponse<byte[]> response = sendRequest(
+                "PUT", documentId, BodyPublishers.ofByteArray(json.getBuffer(), 0, json.size()), RETRY_TIMEOUT);
         if (response.statusCode() == 409) {
             return false;
         }
@@ -64,7 +80,7 @@ public final class GatewayApi implements DocumentReader {
 
     /** Sends a request that must succeed, and is safe to repeat. {@code path} follows {@code /v1/documents/}. */
     public void sendChange(String method, String path, String body) {
-        parseResponse(sendRequest(method, path, body, RETRY_TIMEOUT));
+        parseResponse(sendRequest(method, path, BodyPublishers.ofString(body), RETRY_TIMEOUT));
     }
 
     @Override
@@ -100,7 +116,7 @@ public final class GatewayApi implements DocumentReader {
     }
 
     private JsonNode readJson(String path, Duration timeout) {
-        return parseResponse(sendRequest("GET", path, "", timeout));
+        return parseResponse(sendRequest("GET", path, BodyPublishers.noBody(), timeout));
     }
 
     private static JsonNode parseResponse(HttpResponse<byte[]> response) {
@@ -115,13 +131,13 @@ public final class GatewayApi implements DocumentReader {
     }
 
     /** Retries on other gateways while the outcome is unknown or the cluster is busy; every request is idempotent. */
-    private HttpResponse<byte[]> sendRequest(String method, String path, String body, Duration timeout) {
+    private HttpResponse<byte[]> sendRequest(String method, String path, BodyPublisher body, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         try {
             for (int failureCount = 0; ; failureCount++) {
                 URI url = gatewayUrls.get(gatewayIndex.get()).resolve("/v1/documents/" + path);
                 HttpRequest request = HttpRequest.newBuilder(url)
-                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .method(method, body)
                         .header("Authorization", authorization)
                         .header("Content-Type", "application/json")
                         .timeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT)))

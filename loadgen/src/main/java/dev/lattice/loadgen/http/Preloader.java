@@ -39,10 +39,12 @@ public final class Preloader {
             throws InterruptedException {
         int count = (stored.largeDocuments() + stored.documents() - partIndex + partCount - 1) / partCount;
         long startNanos = System.nanoTime();
+        // A gateway's event loop admits about 350 contracts a second from one user.
+        ThreadLocal<GatewayApi> users = ThreadLocal.withInitial(api::withNewUser);
         ParallelLoop.forEachIndex(
                 count,
                 concurrency,
-                index -> createDocument(partIndex + index * partCount),
+                index -> createDocument(users.get(), partIndex + index * partCount),
                 doneCount -> progress.accept("Preloading: " + doneCount + " of " + count + " documents"));
         progress.accept(String.format(
                 Locale.ROOT,
@@ -55,22 +57,22 @@ public final class Preloader {
     }
 
     /** The large documents come first, so that the others push them out of the caches before they are opened. */
-    private void createDocument(int index) {
+    private void createDocument(GatewayApi user, int index) {
         boolean isLarge = index < stored.largeDocuments();
         String documentId =
                 isLarge ? stored.getLargeDocumentId(index) : stored.getDocumentId(index - stored.largeDocuments());
         int characters = isLarge
                 ? stored.largeCharacters()
                 : ContractText.drawLength(documentId, stored.characters(), stored.characterSigma());
-        if (api.createDocument(documentId, characters)) {
+        if (user.createDocument(documentId, characters)) {
             createdDocuments.increment();
             createdCharacters.add(characters);
-            addHistory(documentId);
+            addHistory(user, documentId);
         }
     }
 
     /** Types a preamble, a few words per edit. Edit counts are exponentially distributed, and depend only on the ID. */
-    private void addHistory(String documentId) {
+    private void addHistory(GatewayApi user, String documentId) {
         var random = new SplittableRandom(~documentId.hashCode());
         long editCount = random.nextDouble() < EDITED_SHARE
                 ? Math.round(random.nextExponential() * stored.meanEdits() / EDITED_SHARE)
@@ -84,7 +86,7 @@ public final class Preloader {
                     .put("clientSeq", clientSeq)
                     .put("baseSeq", clientSeq)
                     .set("delta", DeltaJson.toJson(Delta.insertAt(index, text)));
-            api.sendChange("POST", documentId + "/edits", edit.toString());
+            user.sendChange("POST", documentId + "/edits", edit.toString());
             index += text.length();
         }
         addedEdits.add(editCount);

@@ -63,15 +63,23 @@ public record Target(
         return createHttpClient(caFile);
     }
 
+    /** For requests with buffered bodies and no callbacks. The default hands each step of a request to another thread. */
+    HttpClient createSingleThreadHttpClient() throws IOException {
+        return configureHttpClient(caFile).executor(Runnable::run).build();
+    }
+
     public static HttpClient createHttpClient(@Nullable Path caFile) throws IOException {
+        return configureHttpClient(caFile).build();
+    }
+
+    private static HttpClient.Builder configureHttpClient(@Nullable Path caFile) throws IOException {
         try {
             SSLContext sslContext = SSLContext.getInstance("TLS");
             sslContext.init(null, createTrustManagers(caFile).getTrustManagers(), null);
             return HttpClient.newBuilder()
                     .version(HttpClient.Version.HTTP_1_1)
                     .connectTimeout(Duration.ofSeconds(5))
-                    .sslContext(sslContext)
-                    .build();
+                    .sslContext(sslContext);
         } catch (GeneralSecurityException exception) {
             throw new IOException("Cannot create a TLS context: " + exception.getMessage(), exception);
         }

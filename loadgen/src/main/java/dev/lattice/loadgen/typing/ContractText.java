@@ -1,5 +1,7 @@
 package dev.lattice.loadgen.typing;
 
+import dev.lattice.protocol.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -28,6 +30,22 @@ public final class ContractText {
 
     private static final String CORPUS = generateWords(new SplittableRandom(0), 1 << 21);
 
+    /** Encoding each contract took a third of a preloader's CPU. */
+    private static final class Utf8Corpus {
+        static final byte[] BYTES = CORPUS.getBytes(StandardCharsets.UTF_8);
+
+        /** The offset in {@link #BYTES} of each code point, by its index in the corpus. */
+        static final int[] OFFSETS = new int[CORPUS.length() + 1];
+
+        static {
+            for (int index = 0; index < CORPUS.length(); index++) {
+                char unit = CORPUS.charAt(index);
+                OFFSETS[index + 1] =
+                        OFFSETS[index] + (unit < 0x80 ? 1 : unit < 0x800 || Character.isSurrogate(unit) ? 2 : 3);
+            }
+        }
+    }
+
     private ContractText() {}
 
     /** Returns about {@code length} UTF-16 code units without newlines, quotes or backslashes. */
@@ -42,26 +60,34 @@ public final class ContractText {
         return (int) Math.max(1, medianCharacters * Math.min(factor, MAX_LENGTH_TO_MEDIAN));
     }
 
-    /** Returns the JSON delta of a document of exactly {@code characters} code units: numbered clauses with bold titles. */
-    public static String generateContentJson(String documentId, int characters) {
+    /** Writes the JSON delta of a document of exactly {@code characters} code units: numbered clauses with bold titles. */
+    public static ByteWriter writeContentJson(ByteWriter json, String documentId, int characters) {
         var random = new SplittableRandom(documentId.hashCode()).split();
-        var json = new StringBuilder(characters * 3 / 2).append("{\"ops\":[");
+        writeAscii(json, "{\"ops\":[{\"insert\":\"");
         int remaining = characters;
         while (remaining > 700) {
-            String title = drawPassage(random, 20);
-            String body = drawPassage(random, random.nextInt(60, 580));
-            json.append("{\"insert\":\"").append(title).append("\",\"attributes\":{\"bold\":true}},");
-            json.append("{\"insert\":\"").append(body).append("\"},");
-            json.append("{\"insert\":\"\\n\",\"attributes\":{\"block\":\"ordered\"");
-            json.append(random.nextInt(4) == 0 ? "}}," : ",\"indent\":1}},");
-            remaining -= title.length() + body.length() + 1;
+            remaining -= writePassage(json, random, 20);
+            writeAscii(json, "\",\"attributes\":{\"bold\":true}},{\"insert\":\"");
+            remaining -= writePassage(json, random, random.nextInt(60, 580)) + 1;
+            writeAscii(json, "\"},{\"insert\":\"\\n\",\"attributes\":{\"block\":\"ordered\"");
+            writeAscii(json, random.nextInt(4) == 0 ? "}},{\"insert\":\"" : ",\"indent\":1}},{\"insert\":\"");
         }
-        String lastLine = remaining > 2 ? drawPassage(random, remaining - 2) : "";
-        return json.append("{\"insert\":\"")
-                .append(lastLine)
-                .append(".".repeat(remaining - 1 - lastLine.length()))
-                .append("\\n\"}]}")
-                .toString();
+        remaining -= remaining > 2 ? writePassage(json, random, remaining - 2) : 0;
+        return writeAscii(json, ".".repeat(remaining - 1) + "\\n\"}]}");
+    }
+
+    /** Writes the result of {@link #drawPassage} in UTF-8, and returns its length in code units. */
+    private static int writePassage(ByteWriter target, RandomGenerator random, int length) {
+        int unalignedStart = random.nextInt(CORPUS.length() - length);
+        int start = alignToCodePoint(unalignedStart);
+        int end = alignToCodePoint(unalignedStart + length);
+        target.writeRaw(
+                Utf8Corpus.BYTES, Utf8Corpus.OFFSETS[start], Utf8Corpus.OFFSETS[end] - Utf8Corpus.OFFSETS[start]);
+        return end - start;
+    }
+
+    private static ByteWriter writeAscii(ByteWriter target, String text) {
+        return target.writeRaw(text.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     private static int alignToCodePoint(int index) {

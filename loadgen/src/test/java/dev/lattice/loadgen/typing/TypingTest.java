@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.loadgen.BenchJson;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -49,7 +51,10 @@ class TypingTest {
     void generatesValidContentOfTheRequestedLength() throws IOException {
         for (int characters : IntStream.concat(IntStream.range(1, 1500), IntStream.of(350_000))
                 .toArray()) {
-            String json = ContractText.generateContentJson("document-" + characters, characters);
+            String json = new String(
+                    ContractText.writeContentJson(new ByteWriter(), "document-" + characters, characters)
+                            .toByteArray(),
+                    StandardCharsets.UTF_8);
 
             assertThat(Document.fromContent(DeltaJson.fromJson(BenchJson.MAPPER.readTree(json)))
                             .getLength())
