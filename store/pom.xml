@@ -15,6 +15,11 @@
       <artifactId>lattice-log</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-28</version>
+    </dependency>
+    <dependency>
       <groupId>dev.lattice</groupId>
       <artifactId>lattice-testkit</artifactId>
       <scope>test</scope>

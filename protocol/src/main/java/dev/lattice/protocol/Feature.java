@@ -27,6 +27,8 @@ public enum Feature {
     /** The requests and the log records of comments. */
     COMMENTS(5),
 
+    /** A creation or a restoration carries compressed values, which replicas store unchanged. */
+    COMPRESSED_VALUES(5),
     /** The attributes of schema version 2: list definitions, cross-references, tables, notes, images and Word styles. */
     SCHEMA_2(5);
 

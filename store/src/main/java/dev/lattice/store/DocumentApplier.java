@@ -378,8 +378,7 @@ public final class DocumentApplier implements EntryApplier {
             schedule = schedule.addPart(part.bytes().length);
         }
 
-        private void deleteAbandonedParts(Entry firstEntry) {
-            StagedContent staged = StagedContent.parseStoredDelta(firstEntry.delta());
+        private void deleteAbandonedParts(@Nullable StagedContent staged) {
             // A range deletion causes a compaction, so it is left out if no other part was staged.
             if (schedule.latestBytes() > (staged == null ? 0 : staged.byteCount())) {
                 keys.deleteOtherParts(batch, staged);
@@ -405,6 +404,13 @@ public final class DocumentApplier implements EntryApplier {
                 throw new MalformedDataException(
                         "Document %s has seq=%d after headSeq=%d".formatted(documentId, record.seq(), head.seq()));
             }
+            if (record instanceof LogRecord.Creation creation && creation.compressedChunk() != null) {
+                head = head.applyRecord(record);
+                deleteAbandonedParts(null);
+                schedule = SnapshotSchedule.INITIAL.addSnapshot(1, creation.getEntryBytes());
+                batch.put(keys.createHistoryKey(1), creation.compressedChunk());
+                return true;
+            }
             Entry entry;
             SnapshotSchedule newSchedule;
             try {
@@ -421,7 +427,7 @@ public final class DocumentApplier implements EntryApplier {
                     batch.put(keys.createCheckKey(edit.seq()), StoredFormat.encodeValue(PendingCheck.fromEdit(edit)));
                 }
             } else {
-                deleteAbandonedParts(entry);
+                deleteAbandonedParts(StagedContent.parseStoredDelta(entry.delta()));
             }
             schedule = newSchedule;
             chunk.add(entry);

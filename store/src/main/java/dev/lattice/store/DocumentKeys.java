@@ -69,7 +69,11 @@ final class DocumentKeys {
 
     /** Returns whether the keys or values of {@code suffix}'s kind depend on where a replica split its log into batches. */
     static boolean isReplicaSpecific(byte[] suffix) {
-        return suffix[0] == HISTORY || suffix[0] == SNAPSHOT || suffix[0] == METADATA;
+        return isHistoryOrSnapshot(suffix) || isMetadata(suffix);
+    }
+
+    static boolean isHistoryOrSnapshot(byte[] suffix) {
+        return suffix[0] == HISTORY || suffix[0] == SNAPSHOT;
     }
 
     static boolean isMetadata(byte[] suffix) {

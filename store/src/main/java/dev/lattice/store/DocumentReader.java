@@ -118,7 +118,7 @@ public final class DocumentReader {
         long byteCount = schedule.latestBytes() + schedule.tailWeight();
         for (LogRecord record : overlay) {
             if (record instanceof LogRecord.Numbered numbered) {
-                byteCount += numbered.entry().length;
+                byteCount += numbered.getEntryBytes();
             } else if (record instanceof LogRecord.ContentPart part) {
                 byteCount += part.bytes().length;
             }
@@ -447,8 +447,8 @@ public final class DocumentReader {
     }
 
     private <T> @Nullable Snapshot<T> decodeSnapshot(long seq, byte[] value, Function<byte[], T> decode) {
-        reserveWorkingMemory(value.length);
         try {
+            reserveWorkingMemory(ValueCompression.getUncompressedLength(value));
             return new Snapshot<>(seq, decode.apply(value));
         } catch (MalformedDataException | InvalidDeltaException exception) {
             LOGGER.error("Skipping the unreadable snapshot of document={} at seq={}", documentId, seq, exception);

@@ -2,6 +2,7 @@ package dev.lattice.store;
 
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RequestKey;
@@ -70,6 +71,7 @@ public sealed interface LogRecord {
                         reader.readBytes(),
                         readSchemaVersion(reader),
                         reader.hasRemaining() ? Author.readFrom(reader) : null);
+            case Creation.COMPRESSED_KIND -> Creation.readCompressed(documentId, reader);
             case Edit.KIND ->
                 new Edit(
                         documentId,
@@ -154,6 +156,16 @@ public sealed interface LogRecord {
         /** The encoded {@link Entry}. */
         byte[] entry();
 
+        /** Returns about the length of {@link #entry}, without decompressing it. */
+        default int getEntryBytes() {
+            return entry().length;
+        }
+
+        /** Returns an entry with the author and the time of this one, without decompressing it. Its delta is unspecified. */
+        default Entry decodeHeader() {
+            return Entry.readFrom(new ByteReader(entry()));
+        }
+
         /** The lowest schema version that has every construct of the entry. */
         int schemaVersion();
 
@@ -162,14 +174,26 @@ public sealed interface LogRecord {
         }
     }
 
-    /** Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID. */
+    /**
+     * Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID.
+     *
+     * @param inlineEntry has an empty delta if there is a {@code compressedChunk}
+     * @param compressedChunk the {@link HistoryChunk} of the entry, as replicas store it
+     */
     record Creation(
             String documentId,
             long nonce,
-            byte[] entry,
+            byte[] inlineEntry,
             int schemaVersion,
-            @Nullable Author author) implements Numbered {
+            @Nullable Author author,
+            byte @Nullable [] compressedChunk)
+            implements Numbered {
         private static final int KIND = 1;
+        private static final int COMPRESSED_KIND = 70;
+
+        public Creation(String documentId, long nonce, byte[] entry, int schemaVersion, @Nullable Author author) {
+            this(documentId, nonce, entry, schemaVersion, author, null);
+        }
 
         public Creation(String documentId, long nonce, byte[] entry) {
             this(documentId, nonce, entry, Schema.INITIAL_VERSION);
@@ -179,16 +203,58 @@ public sealed interface LogRecord {
             this(documentId, nonce, entry, schemaVersion, null);
         }
 
+        /** Needs {@link dev.lattice.protocol.Feature#COMPRESSED_VALUES}. An entry that would not shrink stays inline. */
+        public static Creation compressEntry(
+                String documentId, long nonce, Entry entry, int schemaVersion, @Nullable Author author) {
+            byte[] chunk = ValueCompression.compressValue(HistoryChunk.encode(List.of(entry), List.of()));
+            return ValueCompression.isCompressed(chunk)
+                    ? new Creation(
+                            documentId, nonce, entry.withDelta(new byte[0]).toBytes(), schemaVersion, author, chunk)
+                    : new Creation(documentId, nonce, entry.toBytes(), schemaVersion, author);
+        }
+
+        private static Creation readCompressed(String documentId, ByteReader reader) {
+            byte[] chunk = reader.readBytes();
+            return new Creation(
+                    documentId,
+                    reader.readInt64(),
+                    reader.readBytes(),
+                    readSchemaVersion(reader),
+                    reader.hasRemaining() ? Author.readFrom(reader) : null,
+                    chunk);
+        }
+
         @Override
         public long seq() {
             return 1;
         }
 
         @Override
+        public byte[] entry() {
+            return compressedChunk == null
+                    ? inlineEntry
+                    : HistoryChunk.decode(compressedChunk).entries().get(0).toBytes();
+        }
+
+        @Override
+        public int getEntryBytes() {
+            return compressedChunk == null
+                    ? inlineEntry.length
+                    : ValueCompression.getUncompressedLength(compressedChunk);
+        }
+
+        @Override
+        public Entry decodeHeader() {
+            return Entry.readFrom(new ByteReader(inlineEntry));
+        }
+
+        @Override
         public byte[] encode() {
-            ByteWriter writer = startRecord(KIND, documentId, entry.length)
-                    .writeInt64(nonce)
-                    .writeBytes(entry);
+            ByteWriter writer = compressedChunk == null
+                    ? startRecord(KIND, documentId, inlineEntry.length)
+                    : startRecord(COMPRESSED_KIND, documentId, compressedChunk.length + inlineEntry.length)
+                            .writeBytes(compressedChunk);
+            writer.writeInt64(nonce).writeBytes(inlineEntry);
             if (author == null) {
                 return finishRecord(writer, schemaVersion);
             }
@@ -471,7 +537,10 @@ public sealed interface LogRecord {
 
         @Override
         public byte[] encode() {
-            return startRecord(KIND, documentId, 1024)
+            int valueBytes = values.stream()
+                    .mapToInt(value -> 8 + value.key().length + value.value().length)
+                    .sum();
+            return startRecord(KIND, documentId, valueBytes)
                     .writeBoolean(last)
                     .writeList(values, StoredDocument::writeValue)
                     .toByteArray();

@@ -49,7 +49,8 @@ final class LostMetadata {
     private static SnapshotSchedule rebuildSchedule(KeyValueReader store, DocumentKeys keys) {
         KeyValue snapshot = store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(Long.MAX_VALUE));
         if (snapshot != null) {
-            return SnapshotSchedule.INITIAL.addSnapshot(DocumentKeys.parseSeq(snapshot.key()), snapshot.value().length);
+            return SnapshotSchedule.INITIAL.addSnapshot(
+                    DocumentKeys.parseSeq(snapshot.key()), ValueCompression.getUncompressedLength(snapshot.value()));
         }
         List<Entry> firstEntries = new ArrayList<>();
         store.scanRange(

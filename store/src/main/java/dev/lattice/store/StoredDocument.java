@@ -45,6 +45,16 @@ public final class StoredDocument implements KeyValueReader {
         writer.writeBytes(value.key()).writeBytes(value.value());
     }
 
+    /**
+     * Compresses a large history chunk or snapshot, and returns any other value unchanged. Needs {@link
+     * dev.lattice.protocol.Feature#COMPRESSED_VALUES}.
+     */
+    public static KeyValue compressValue(KeyValue value) {
+        return DocumentKeys.isHistoryOrSnapshot(value.key())
+                ? new KeyValue(value.key(), ValueCompression.compressValue(value.value()))
+                : value;
+    }
+
     public String getDocumentId() {
         return documentId;
     }

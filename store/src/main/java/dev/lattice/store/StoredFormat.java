@@ -5,7 +5,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
 
-/** The format version that starts every log record and every stored value of this package. */
+/** The format version that starts every log record and every stored value of this package, after {@link ValueCompression}. */
 final class StoredFormat {
     private static final int VERSION = 1;
     private static final int MAX_PREALLOCATED_BYTES = 128 << 10;
@@ -27,7 +27,7 @@ final class StoredFormat {
     }
 
     static ByteReader openValue(byte[] value) {
-        var reader = new ByteReader(value);
+        var reader = new ByteReader(ValueCompression.decompressValue(value));
         requireVersion(reader.readByte());
         return reader;
     }

@@ -68,14 +68,15 @@ final class RandomDocumentLog {
     }
 
     private void addCreation() {
-        expectedTexts.add("The price\n");
+        expectedTexts.add("The price\n".repeat(random.nextBoolean() ? 1 : ValueCompression.MIN_BYTES / 8));
         byte[] delta = DeltaCodec.encode(Delta.insertAt(0, expectedTexts.get(0)));
         if (random.nextBoolean()) {
             records.add(new LogRecord.ContentPart(documentId, 7, 0, delta));
             delta = new StagedContent(7, delta.length).toStoredDelta();
         }
         seq = 1;
-        records.add(new LogRecord.Creation(documentId, nonce, new Entry("creator", "", 0, 0, delta).toBytes()));
+        records.add(LogRecord.Creation.compressEntry(
+                documentId, nonce, new Entry("creator", "", 0, 0, delta), Schema.INITIAL_VERSION, null));
     }
 
     private void addChanges() {
@@ -193,7 +194,9 @@ final class RandomDocumentLog {
     private void replaceRecordsByRestoration() {
         var backup = new StoredDocument(documentId, value -> () -> value);
         records.forEach(record -> backup.applyEntries(List.of(new LogEntry(1, 1, record.encode()))));
-        List<KeyValueReader.KeyValue> values = backup.streamValues().toList();
+        List<KeyValueReader.KeyValue> values = backup.streamValues()
+                .map(value -> random.nextBoolean() ? StoredDocument.compressValue(value) : value)
+                .toList();
         records.clear();
         addAbandonedUploads();
         if (random.nextBoolean()) {

@@ -6,6 +6,7 @@ import dev.lattice.archive.cluster.RetryableException;
 import dev.lattice.archive.cluster.SequencerConnection;
 import dev.lattice.archive.cluster.ShardTask;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
@@ -33,6 +34,7 @@ final class DocumentWriter implements AutoCloseable {
     private static final int MAX_BATCH_PART_COUNT = 512;
 
     private final ClusterAccess cluster;
+    private final boolean isCompressing;
     private final Map<String, SequencerConnection> connections = new HashMap<>();
     private final Map<Integer, Batch> batchesByShard = new HashMap<>();
 
@@ -49,6 +51,8 @@ final class DocumentWriter implements AutoCloseable {
 
     DocumentWriter(ClusterAccess cluster) {
         this.cluster = cluster;
+        this.isCompressing =
+                Feature.COMPRESSED_VALUES.isEnabledAt(cluster.getConfig().featureLevel());
     }
 
     /** Writes {@code document} under {@code documentId}. Its last part may wait for {@link #flushBatches}. */
@@ -58,7 +62,7 @@ final class DocumentWriter implements AutoCloseable {
         List<KeyValue> values = new ArrayList<>();
         long partBytes = 0;
         for (Iterator<KeyValue> iterator = document.streamValues().iterator(); iterator.hasNext(); ) {
-            KeyValue value = iterator.next();
+            KeyValue value = isCompressing ? StoredDocument.compressValue(iterator.next()) : iterator.next();
             values.add(value);
             partBytes += value.key().length + (long) value.value().length;
             boolean isLast = !iterator.hasNext();

@@ -7,8 +7,6 @@ import dev.lattice.archive.format.LaterChanges;
 import dev.lattice.archive.format.Segment;
 import dev.lattice.archive.format.ShardCursor;
 import dev.lattice.log.LogEntry;
-import dev.lattice.protocol.Entry;
-import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.sequencer.admin.LogPage;
 import dev.lattice.store.LogRecord;
@@ -155,8 +153,7 @@ final class ShardLog {
 
     private static OptionalLong findTimeMillis(LogRecord record) {
         if (record instanceof LogRecord.Numbered numbered) {
-            return OptionalLong.of(
-                    Entry.readFrom(new ByteReader(numbered.entry())).timeMillis());
+            return OptionalLong.of(numbered.decodeHeader().timeMillis());
         }
         return record instanceof LogRecord.Freeze freeze
                 ? OptionalLong.of(freeze.stamp().timeMillis())

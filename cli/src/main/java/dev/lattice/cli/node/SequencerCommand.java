@@ -91,6 +91,7 @@ public final class SequencerCommand implements Callable<Integer> {
         }
         var process = new NodeProcess(options);
         Ensemble ensemble = Ensemble.parse(coordinators, credentials);
+        SequencerDisk.loadCompressionLibrary(dataDirectory);
         warmup.runWarmup(
                 new JitWarmup.Topology(WARMUP_SEQUENCER_COUNT, credentials, false),
                 dataDirectory,

@@ -1,5 +1,6 @@
 package dev.lattice.cli.node;
 
+import com.github.luben.zstd.util.Native;
 import dev.lattice.log.disk.FileBlobStore;
 import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.log.disk.SegmentJournal;
@@ -38,6 +39,15 @@ final class SequencerDisk {
         journal = new SegmentJournal(replicaDirectory.resolve(JOURNAL_DIRECTORY));
         revocationFiles = new FileBlobStore(replicaDirectory.resolve("revocations"));
         crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(replicaDirectory.toRealPath()));
+    }
+
+    /** Loads Zstandard's native library. Hardened machines mount either {@code dataDirectory} or the temporary one with {@code noexec}. */
+    static void loadCompressionLibrary(Path dataDirectory) throws IOException {
+        try {
+            Native.load(Files.createDirectories(dataDirectory).toFile());
+        } catch (UnsatisfiedLinkError notExecutable) {
+            Native.load();
+        }
     }
 
     static boolean exists(Path dataDirectory) {

@@ -2,6 +2,7 @@ package dev.lattice.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lattice.archive.format.BaseManifest;
 import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.cli.CommandResult;
@@ -10,17 +11,22 @@ import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.runtime.storage.WriteBatch;
+import dev.lattice.store.LogRecord;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -42,12 +48,14 @@ class BackupFaultTest {
         List<String> texts =
                 IntStream.range(0, 8).mapToObj(BackupFaultTest::createText).toList();
         String backup = directory.resolve("backup").toString();
+        List<String> samples = new ArrayList<>();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
             for (int index = 0; index < texts.size(); index++) {
                 source.createDocument("contract-" + index, "{\"text\":\"" + texts.get(index) + "\"}");
+                samples.add(readStoredSample(source, "contract-" + index));
             }
             for (int number = 1; number <= 3; number++) {
-                flipStoredBit(source, "sequencer-" + number, texts.get(2 * number));
+                flipStoredBit(source, "sequencer-" + number, samples.get(2 * number));
             }
 
             CommandResult result = source.runAdmin("backup", backup);
@@ -57,7 +65,7 @@ class BackupFaultTest {
         }
         try (var target = new TestCluster(directory.resolve("target"), 1, 1)) {
             target.runAdmin("restore", backup).assertSuccess("Restored 8 documents");
-            flipStoredBit(target, "sequencer-2", texts.get(7));
+            flipStoredBit(target, "sequencer-2", samples.get(7));
 
             CommandResult result = target.runAdmin("verify");
 
@@ -102,13 +110,15 @@ class BackupFaultTest {
         String backup = directory.resolve("backup").toString();
         // The block with the text of contract-5 starts with the head of contract-4.
         List<Integer> lostIndexes = List.of(4, 5);
+        List<String> samples = new ArrayList<>();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
             for (int index = 0; index < texts.size(); index++) {
                 source.createDocument("contract-" + index, "{\"text\":\"" + texts.get(index) + "\"}");
+                samples.add(readStoredSample(source, "contract-" + index));
             }
             for (int number = 1; number <= 3; number++) {
-                flipStoredBit(source, "sequencer-" + number, texts.get(number));
-                flipStoredBit(source, "sequencer-" + number, texts.get(5));
+                flipStoredBit(source, "sequencer-" + number, samples.get(number));
+                flipStoredBit(source, "sequencer-" + number, samples.get(5));
             }
 
             CommandResult result = source.runAdmin("backup", backup);
@@ -164,12 +174,14 @@ class BackupFaultTest {
 
     @Test
     void backupWithLostReplicaHasEveryReadableDocument() throws Exception {
+        List<String> samples = new ArrayList<>();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
             for (int index = 0; index < 8; index++) {
                 source.createDocument("contract-" + index, "{\"text\":\"" + createText(index) + "\"}");
+                samples.add(readStoredSample(source, "contract-" + index));
             }
             for (int number = 1; number <= 3; number++) {
-                flipStoredBit(source, "sequencer-" + number, createText(5));
+                flipStoredBit(source, "sequencer-" + number, samples.get(5));
             }
             // A salvage at the start keeps a later compaction from halting the sequencer.
             for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
@@ -265,15 +277,31 @@ class BackupFaultTest {
         }
     }
 
-    /** The text does not compress, so table files hold it verbatim. */
+    /** The text fills several blocks even when it is compressed. */
     private static String createText(int seed) {
         var bytes = new byte[90_000];
         new Random(seed).nextBytes(bytes);
         return Base64.getEncoder().encodeToString(bytes);
     }
 
-    /** Waits until the node has flushed {@code text} to a table file, and flips a bit of it there. */
-    private static void flipStoredBit(TestCluster cluster, String nodeId, String text) throws Exception {
+    /** Returns some bytes of the document's compressed first entry, which table files hold verbatim. */
+    private static String readStoredSample(TestCluster cluster, String documentId) throws Exception {
+        JsonNode edit = cluster.sendRequest("GET", documentId + "/edits?after=0", "")
+                .body()
+                .at("/edits/0");
+        var entry = new Entry(
+                edit.get("user").asText(),
+                "",
+                0,
+                edit.get("time").asLong(),
+                DeltaCodec.encode(DeltaJson.fromJson(edit.get("delta"))));
+        byte[] chunk =
+                LogRecord.Creation.compressEntry(documentId, 0, entry, 1, null).compressedChunk();
+        return new String(chunk, 45_000, 24, StandardCharsets.ISO_8859_1);
+    }
+
+    /** Waits until the node has flushed {@code sample} to a table file, and flips a bit of it there. */
+    private static void flipStoredBit(TestCluster cluster, String nodeId, String sample) throws Exception {
         Path storeDirectory = cluster.getCluster().getDataDirectory().resolve(nodeId + "/replicas/store");
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
         while (System.nanoTime() < deadlineNanos) {
@@ -281,7 +309,6 @@ class BackupFaultTest {
                 for (Path table : tables) {
                     // The retained log has the text too, under an earlier key.
                     String content = Files.readString(table, StandardCharsets.ISO_8859_1);
-                    String sample = text.substring(60_000, 60_024);
                     int offset = content.lastIndexOf(sample);
                     if (offset > content.indexOf(sample)) {
                         try (var channel = FileChannel.open(table, StandardOpenOption.WRITE)) {

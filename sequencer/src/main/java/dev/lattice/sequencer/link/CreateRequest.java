@@ -22,6 +22,7 @@ import dev.lattice.store.ClientRecord;
 import dev.lattice.store.LogRecord;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a document, without activating it. Large content arrives in parts; see {@link StagedContent}. */
 record CreateRequest(ServiceContext context, DocumentLog document, Responder respond) {
@@ -93,23 +94,30 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
     private void validateContent(DocumentRequest.Create request) {
         Entry entry = createEntry(request.user(), request.content());
         int maxSchemaVersion = getMaxSchemaVersion();
-        record Prepared(Validation validation, byte[] entry) {}
+        boolean isCompressing = context.directory().isEnabled(Feature.COMPRESSED_VALUES);
+        String documentId = document.getDocumentId();
+        long nonce = chooseNonce(request.creationId());
+        Author author = createAuthor(request.user(), request.authorName());
+        record Prepared(Optional<Failure> violation, LogRecord.Creation creation) {}
         document.getTasks()
                 .runInBackground(
                         respond.job(),
                         TaskClass.selectForContent(request.content().length),
-                        () -> new Prepared(
-                                validateDelta(ByteChunks.wrap(request.content()), maxSchemaVersion), entry.toBytes()),
-                        prepared -> prepared.validation()
-                                .violation()
+                        () -> {
+                            Validation validation = validateDelta(ByteChunks.wrap(request.content()), maxSchemaVersion);
+                            int schemaVersion = validation.schemaVersion();
+                            return new Prepared(
+                                    validation.violation(),
+                                    isCompressing
+                                            ? LogRecord.Creation.compressEntry(
+                                                    documentId, nonce, entry, schemaVersion, author)
+                                            : new LogRecord.Creation(
+                                                    documentId, nonce, entry.toBytes(), schemaVersion, author));
+                        },
+                        prepared -> prepared.violation()
                                 .ifPresentOrElse(
                                         respond,
-                                        () -> appendCreation(
-                                                entry,
-                                                prepared.entry(),
-                                                request.creationId(),
-                                                request.authorName(),
-                                                prepared.validation().schemaVersion())),
+                                        () -> appendCreation(entry, request.creationId(), prepared.creation())),
                         respond::accept);
     }
 
@@ -150,10 +158,13 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                             } else {
                                 appendCreation(
                                         entry,
-                                        entry.toBytes(),
                                         request.creationId(),
-                                        request.authorName(),
-                                        result.schemaVersion());
+                                        new LogRecord.Creation(
+                                                document.getDocumentId(),
+                                                chooseNonce(request.creationId()),
+                                                entry.toBytes(),
+                                                result.schemaVersion(),
+                                                createAuthor(request.user(), request.authorName())));
                             }
                         },
                         respond::accept);
@@ -178,17 +189,23 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         }
     }
 
-    private void appendCreation(Entry entry, byte[] entryBytes, long creationId, String authorName, int schemaVersion) {
+    private long chooseNonce(long creationId) {
+        return creationId == DocumentRequest.Create.NO_CREATION_ID
+                ? context.loop().getRandom().nextLong()
+                : creationId;
+    }
+
+    private static @Nullable Author createAuthor(String user, String name) {
+        return name.isEmpty() ? null : new Author(user, name);
+    }
+
+    private void appendCreation(Entry entry, long creationId, LogRecord.Creation creation) {
         if (document.getAssignedSeq() > 0) {
             // The existing creation may yet be lost in a failover.
             document.awaitCommit(() -> compareCreation(entry, creationId), respond::accept);
-            return;
+        } else {
+            appendRecord(creation, 1);
         }
-        long nonce = creationId == DocumentRequest.Create.NO_CREATION_ID
-                ? context.loop().getRandom().nextLong()
-                : creationId;
-        Author author = authorName.isEmpty() ? null : new Author(entry.user(), authorName);
-        appendRecord(new LogRecord.Creation(document.getDocumentId(), nonce, entryBytes, schemaVersion, author), 1);
     }
 
     /** Answers a repetition like its original. Nonces can collide, so the user and the content must be equal too. */

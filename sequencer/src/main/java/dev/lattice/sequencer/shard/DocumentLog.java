@@ -255,7 +255,7 @@ public final class DocumentLog {
             assignedSeq++;
             plainEntryCount =
                     record instanceof LogRecord.Edit edit && edit.originals().isEmpty() ? plainEntryCount + 1 : 0;
-            uncommittedBytes += numbered.entry().length;
+            uncommittedBytes += numbered.getEntryBytes();
         }
         if (record instanceof LogRecord.Edit edit && edit.needsCheck()) {
             lastAppendedCheckSeq = edit.seq();
@@ -384,7 +384,7 @@ public final class DocumentLog {
         committedHead = getCommittedHead().applyRecord(record);
         uncommittedCount--;
         if (record instanceof LogRecord.Numbered numbered) {
-            uncommittedBytes -= numbered.entry().length;
+            uncommittedBytes -= numbered.getEntryBytes();
         }
         if (record instanceof LogRecord.Edit edit) {
             LogRecord.Edit joined = AttachedProvenances.joinRecords(lastCommittedName, edit);

@@ -42,7 +42,7 @@ final class RecordOverlay {
         long byteCount = 0;
         for (var iterator = records.descendingIterator(); entries.size() < maxCount && iterator.hasNext(); ) {
             if (iterator.next() instanceof LogRecord.Numbered numbered) {
-                byteCount += numbered.entry().length;
+                byteCount += numbered.getEntryBytes();
                 if (byteCount > maxBytes) {
                     break;
                 }
