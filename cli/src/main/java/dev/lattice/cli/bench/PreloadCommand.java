@@ -22,7 +22,7 @@ final class PreloadCommand implements Callable<Integer> {
     @Mixin
     private PartOptions part;
 
-    @Option(names = "--concurrency", description = "Requests in flight. Default: 32, or fewer if --count is above 32.")
+    @Option(names = "--concurrency", description = "Requests in flight. Default: 64, or fewer if --count is above 16.")
     private @Nullable Integer requestedConcurrency;
 
     @Override

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** Creates the stored documents of a workload. Documents that exist are left alone, so a preload can be repeated. */
 public final class Preloader {
-    private static final int MAX_CONCURRENCY = 32;
+    private static final int MAX_CONCURRENCY = 64;
     private static final int TOTAL_CONCURRENCY = 1024;
     private static final double EDITED_SHARE = 0.05;
     private static final int MAX_EDIT_CHARACTERS = 40;

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * The backlog of a node's creations and their parts, which keeps them from delaying keystrokes. Users take turns, and only a
  * <em>window</em> of requests runs. A request passes through the same event loops, links and journals as a keystroke, so
- * the window halves when one takes much longer than the fastest, and otherwise grows. See journal/imports.md.
+ * the window halves when all of a round trip take much longer than the fastest, and otherwise grows. See journal/imports.md.
  */
 public final class ImportQueue {
     /** How much longer than the fastest recent request one may take. */
@@ -27,7 +27,7 @@ public final class ImportQueue {
     /** Half of the time for which a gateway repeats a request. */
     static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    static final int MAX_WINDOW = 64;
+    static final int MAX_WINDOW = 128;
     private static final int INITIAL_WINDOW = 4;
 
     /** A request leaves the window after this time, so that a shard without a quorum does not block the others. */
@@ -59,6 +59,10 @@ public final class ImportQueue {
     private double window = INITIAL_WINDOW;
     private long lastStartNanos = -LAGGING_INTERVAL_NANOS;
     private long lastDecreaseNanos = -1;
+
+    /** The end of the first of the latest consecutive slow requests, or {@code Long.MAX_VALUE}. */
+    private long slowSinceNanos = Long.MAX_VALUE;
+
     private long periodStartNanos;
     private long minNanos = Long.MAX_VALUE;
     private long previousMinNanos = Long.MAX_VALUE;
@@ -153,7 +157,10 @@ public final class ImportQueue {
         request.respond.accept(Failures.createOverloaded("it has a backlog of creations"));
     }
 
-    /** The window halves at most once per round trip, and grows by one per round trip in which requests wait. */
+    /**
+     * The window halves at most once per round trip, and grows by one per round trip in which requests wait. A queue that it
+     * causes delays the next round trip too, whereas a pause or a slow sync does not.
+     */
     private void adjustWindow(long startNanos) {
         long nowNanos = loop.getNanoTime();
         if (nowNanos - periodStartNanos > BASELINE_PERIOD_NANOS) {
@@ -163,8 +170,11 @@ public final class ImportQueue {
         }
         minNanos = Math.min(minNanos, nowNanos - startNanos);
         if (nowNanos - startNanos - Math.min(minNanos, previousMinNanos) <= TARGET_DELAY_NANOS) {
+            slowSinceNanos = Long.MAX_VALUE;
             window = queuesByUser.isEmpty() ? window : Math.min(MAX_WINDOW, window + 1 / window);
-        } else if (startNanos > lastDecreaseNanos) {
+        } else if (slowSinceNanos == Long.MAX_VALUE) {
+            slowSinceNanos = nowNanos;
+        } else if (startNanos >= slowSinceNanos && startNanos > lastDecreaseNanos) {
             lastDecreaseNanos = nowNanos;
             window = Math.max(1, window / 2);
         }

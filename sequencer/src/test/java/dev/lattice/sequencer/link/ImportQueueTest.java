@@ -24,6 +24,7 @@ class ImportQueueTest {
     private final ImportQueue queue = new ImportQueue(loop, () -> isStoreLagging);
     private long serviceNanos = TimeUnit.MILLISECONDS.toNanos(5);
     private long roundTripNanos;
+    private double slowCommitShare;
     private long busyUntilNanos;
     private long maxQueueingNanos;
     private int committedCount;
@@ -39,6 +40,19 @@ class ImportQueueTest {
 
         assertThat(maxQueueingNanos).isLessThan(2 * ImportQueue.TARGET_DELAY_NANOS);
         assertThat(committedCount * serviceNanos).isGreaterThan(TimeUnit.SECONDS.toNanos(54));
+    }
+
+    @Test
+    void keepsItsRateAcrossSitesDespiteOccasionalSlowCommits() {
+        serviceNanos = TimeUnit.MICROSECONDS.toNanos(500);
+        roundTripNanos = TimeUnit.MILLISECONDS.toNanos(70);
+        slowCommitShare = 0.1;
+        startImporters(200);
+
+        simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(committedCount / 60).isGreaterThan(1000);
+        assertThat(maxQueueingNanos).isLessThan(2 * ImportQueue.TARGET_DELAY_NANOS);
     }
 
     @Test
@@ -107,7 +121,8 @@ class ImportQueueTest {
         long nowNanos = loop.getNanoTime();
         maxQueueingNanos = Math.max(maxQueueingNanos, busyUntilNanos - nowNanos);
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + serviceNanos;
-        loop.schedule(busyUntilNanos - nowNanos + roundTripNanos, () -> {
+        long stallNanos = loop.getRandom().nextDouble() < slowCommitShare ? TimeUnit.MILLISECONDS.toNanos(50) : 0;
+        loop.schedule(busyUntilNanos - nowNanos + roundTripNanos + stallNanos, () -> {
             committedCount++;
             respond.accept(new DocumentResponse.Committed(1));
         });
