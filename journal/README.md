@@ -15,6 +15,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [segment-journal](segment-journal.md) | Preallocated segment files instead of RocksDB for the journal |
 | [store-without-wal](store-without-wal.md) | Running RocksDB without its write-ahead log, so that a power loss leaves no gap |
 | [scrub](scrub.md) | Finding bad blocks in data that nobody reads |
+| [compressed-values](compressed-values.md) | Compressing a contract once for all replicas and the archive; what limits imports and restores |
 | [imports](imports.md) | Creating documents in bulk without delaying keystrokes; the store's compaction settings |
 | [bulk-erasure](bulk-erasure.md) | Compacting thousands of deleted documents off the disks |
 | [spin-model](spin-model.md) | Checking every schedule of a small shard: five losses that it found, and what each rule protects |
