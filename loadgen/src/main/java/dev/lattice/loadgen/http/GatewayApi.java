@@ -30,6 +30,10 @@ import java.util.stream.Stream;
 /** Blocking calls to the HTTP API as an administrator. Thread-safe. Failures throw UncheckedIOException. */
 public final class GatewayApi implements DocumentReader {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    /** A creation that is refused as overloaded or rate-limited waits behind others, which can take minutes. */
+    private static final Duration BUSY_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
     private static final int EDITS_PER_PAGE = 1000;
     private static final int MAX_BACKOFF_EXPONENT = 3;
@@ -133,6 +137,7 @@ public final class GatewayApi implements DocumentReader {
     /** Retries on other gateways while the outcome is unknown or the cluster is busy; every request is idempotent. */
     private HttpResponse<byte[]> sendRequest(String method, String path, BodyPublisher body, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long busyDeadlineNanos = System.nanoTime() + BUSY_TIMEOUT.toNanos();
         try {
             for (int failureCount = 0; ; failureCount++) {
                 URI url = gatewayUrls.get(gatewayIndex.get()).resolve("/v1/documents/" + path);
@@ -145,6 +150,9 @@ public final class GatewayApi implements DocumentReader {
                 try {
                     HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
                     if (response.statusCode() >= 500 || response.statusCode() == 429) {
+                        if (method.equals("PUT") && isBusy(response)) {
+                            deadlineNanos = Math.min(busyDeadlineNanos, System.nanoTime() + timeout.toNanos());
+                        }
                         throw describeFailure(response);
                     }
                     return response;
@@ -161,6 +169,11 @@ public final class GatewayApi implements DocumentReader {
             Thread.currentThread().interrupt();
             throw new UncheckedIOException(new InterruptedIOException(method + " " + path + " was interrupted"));
         }
+    }
+
+    private static boolean isBusy(HttpResponse<byte[]> response) {
+        return response.statusCode() == 429
+                || new String(response.body(), StandardCharsets.UTF_8).contains("\"overloaded\"");
     }
 
     /** A handshake also fails if the gateway closes the connection, which is worth a retry. */

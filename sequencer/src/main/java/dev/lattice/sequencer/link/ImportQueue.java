@@ -28,7 +28,9 @@ public final class ImportQueue {
     static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     static final int MAX_WINDOW = 128;
-    private static final int INITIAL_WINDOW = 4;
+
+    /** These delay a keystroke by a few milliseconds, so a smaller window would not help a node that is slow for other reasons. */
+    private static final int MIN_WINDOW = 4;
 
     /** A request leaves the window after this time, so that a shard without a quorum does not block the others. */
     private static final long MAX_RUNNING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -52,11 +54,12 @@ public final class ImportQueue {
     private final EventLoop loop;
     private final BooleanSupplier isStoreLagging;
 
-    /** In the order of the users' turns. Their memory budgets bound the queues. */
+    /** In the order of the users' turns. Their memory budgets bound the queues. A user whose requests have expired keeps its turn for a retry. */
     private final Map<String, ArrayDeque<Request>> queuesByUser = new LinkedHashMap<>();
 
     private final Set<Request> runningRequests = new LinkedHashSet<>();
-    private double window = INITIAL_WINDOW;
+    private int waitingCount;
+    private double window = MIN_WINDOW;
     private long lastStartNanos = -LAGGING_INTERVAL_NANOS;
     private long lastDecreaseNanos = -1;
 
@@ -79,6 +82,7 @@ public final class ImportQueue {
         queuesByUser
                 .computeIfAbsent(respond.job().getUser(), user -> new ArrayDeque<>())
                 .add(new Request(respond, handler, loop.getNanoTime()));
+        waitingCount++;
         startRequests();
     }
 
@@ -89,13 +93,13 @@ public final class ImportQueue {
         }
         isStarting = true;
         try {
-            while (!queuesByUser.isEmpty() && hasRoom()) {
+            while (waitingCount > 0 && hasRoom()) {
                 startRequest(takeNextRequest());
             }
         } finally {
             isStarting = false;
         }
-        if (!queuesByUser.isEmpty() && !isTimerPending) {
+        if (waitingCount > 0 && !isTimerPending) {
             isTimerPending = true;
             loop.schedule(LAGGING_INTERVAL_NANOS, this::handleTimer);
         }
@@ -111,7 +115,7 @@ public final class ImportQueue {
                 expiredRequests.add(queue.remove());
             }
         }
-        queuesByUser.values().removeIf(ArrayDeque::isEmpty);
+        waitingCount -= expiredRequests.size();
         expiredRequests.forEach(ImportQueue::refuseRequest);
         startRequests();
     }
@@ -122,12 +126,17 @@ public final class ImportQueue {
     }
 
     private Request takeNextRequest() {
-        Map.Entry<String, ArrayDeque<Request>> turn =
-                queuesByUser.entrySet().iterator().next();
-        String user = turn.getKey();
-        ArrayDeque<Request> queue = turn.getValue();
+        var turns = queuesByUser.entrySet().iterator();
+        String user;
+        ArrayDeque<Request> queue;
+        do {
+            Map.Entry<String, ArrayDeque<Request>> turn = turns.next();
+            user = turn.getKey();
+            queue = turn.getValue();
+            turns.remove();
+        } while (queue.isEmpty());
         Request request = queue.remove();
-        queuesByUser.remove(user);
+        waitingCount--;
         if (!queue.isEmpty()) {
             queuesByUser.put(user, queue);
         }
@@ -171,12 +180,12 @@ public final class ImportQueue {
         minNanos = Math.min(minNanos, nowNanos - startNanos);
         if (nowNanos - startNanos - Math.min(minNanos, previousMinNanos) <= TARGET_DELAY_NANOS) {
             slowSinceNanos = Long.MAX_VALUE;
-            window = queuesByUser.isEmpty() ? window : Math.min(MAX_WINDOW, window + 1 / window);
+            window = waitingCount == 0 ? window : Math.min(MAX_WINDOW, window + 1 / window);
         } else if (slowSinceNanos == Long.MAX_VALUE) {
             slowSinceNanos = nowNanos;
         } else if (startNanos >= slowSinceNanos && startNanos > lastDecreaseNanos) {
             lastDecreaseNanos = nowNanos;
-            window = Math.max(1, window / 2);
+            window = Math.max(MIN_WINDOW, window / 2);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +86,19 @@ class ImportQueueTest {
     }
 
     @Test
+    void servesUsersEquallyAlthoughTheirRequestsExpire() {
+        isStoreLagging = true;
+        var commitCounts = new int[400];
+        for (int index = 0; index < commitCounts.length; index++) {
+            repeatRequests(commitCounts, index);
+        }
+
+        simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(IntStream.of(commitCounts).min().orElseThrow()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
     void requestsThatNeverCommitDoNotBlockOthers() {
         for (int count = 0; count < 4; count++) {
             queue.addRequest(new Responder(Job.createUnmetered("importer"), response -> {}), respond -> {});
@@ -105,6 +119,15 @@ class ImportQueueTest {
         queue.addRequest(new Responder(job, responses::add), this::handleRequest);
 
         assertThat(responses).singleElement().isInstanceOf(DocumentResponse.Failure.class);
+    }
+
+    private void repeatRequests(int[] commitCounts, int userIndex) {
+        addRequest("user-" + userIndex, response -> {
+            commitCounts[userIndex] += response instanceof DocumentResponse.Committed ? 1 : 0;
+            loop.schedule(
+                    TimeUnit.MILLISECONDS.toNanos(loop.getRandom().nextInt(50, 250)),
+                    () -> repeatRequests(commitCounts, userIndex));
+        });
     }
 
     private void startImporters(int count) {
