@@ -101,12 +101,15 @@ paths:
       summary: Reads the current or a past version.
       x-required-role: viewer
       parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/VersionSeq"
         - $ref: "#/components/parameters/VersionTime"
       responses:
         "200":
           description: The content.
           headers:
+            ETag: { description: Names the version and its generation., schema: { type: string } }
             Lattice-Generation:
               description: Changes when the document's numbers may have been reused.
               schema: { type: integer, format: int64 }
@@ -122,12 +125,14 @@ paths:
                   id: { type: string }
                   seq: { $ref: "#/components/schemas/Seq" }
                   content: { $ref: "#/components/schemas/Delta" }
+        "304": { description: The version is that of If-None-Match. }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: deleteDocument
       summary: Deletes the document and its history permanently. Safe to repeat.
       x-required-role: admin
       parameters:
+        - $ref: "#/components/parameters/IfMatch"
         - name: frozenSeq
           in: query
           description: The `seq` of the document's freeze. A frozen document is deleted only with it.
@@ -152,6 +157,8 @@ paths:
       summary: Saves an edit. A repeated request returns the original seq; another delta under its IDs gets client_seq_reused.
       description: If two edits choose the same wording of a conflict at once, the server appends an entry that deletes the second copy.
       x-required-role: editor
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
         content:
@@ -544,6 +551,8 @@ paths:
       summary: Saves the edit that turns version baseSeq into version seq. Needs the history permission.
       description: Fails with seq_mismatch if another restore, or text that this one inserts, was saved after baseSeq.
       x-required-role: editor
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
         content:
@@ -600,6 +609,7 @@ paths:
       summary: Renders the current or a past version with clause numbers, or as the canonical JSON that a freeze hashes.
       x-required-role: viewer
       parameters:
+        - $ref: "#/components/parameters/IfMatch"
         - { name: format, in: query, schema: { type: string, enum: [text, html, json, docx], default: text } }
         - name: comments
           in: query
@@ -624,6 +634,8 @@ paths:
       operationId: freezeDocument
       summary: Freezes the document permanently if seq is its current version. Safe to repeat.
       x-required-role: admin
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
         content:
@@ -651,6 +663,31 @@ paths:
       responses:
         "200":
           $ref: "#/components/responses/Freeze"
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/hold:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    put:
+      operationId: placeHold
+      summary: Places a legal hold, which refuses deletion.
+      x-required-role: admin
+      responses:
+        "200": { $ref: "#/components/responses/Hold" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: liftHold
+      summary: Lifts the legal hold.
+      x-required-role: admin
+      responses:
+        "200": { $ref: "#/components/responses/Hold" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: readHold
+      summary: Reads the legal hold.
+      x-required-role: admin
+      responses:
+        "200": { $ref: "#/components/responses/Hold" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/placement:
     parameters:
@@ -771,6 +808,12 @@ components:
         backup or a forced recovery, an edit, restore, freeze, version name or new thread without it gets generation_required, also on newer documents.
       schema: { type: integer, format: int64, minimum: 1 }
     CommentId: { name: commentId, in: path, required: true, schema: { type: string, pattern: "^[1-9][0-9]{0,17}$" } }
+    IfMatch:
+      name: If-Match
+      in: header
+      description: Fails the request with precondition_failed unless the document has this ETag.
+      schema: { type: string }
+    IfNoneMatch: { name: If-None-Match, in: header, schema: { type: string } }
     Prefix:
       name: prefix
       in: query
@@ -798,6 +841,18 @@ components:
             properties:
               text: { type: string, maxLength: 32000 }
   responses:
+    Hold:
+      description: The durable state of the hold.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, held]
+            properties:
+              id: { type: string }
+              held: { type: boolean }
+              user: { type: string, description: Who has last placed or lifted it. }
+              time: { type: integer, format: int64, description: Unix milliseconds. }
     Thread:
       description: The change is durable. The body is the thread and the `seq` of its range, or `{seq, id, revision, deleted}`.
       content:

@@ -16,6 +16,19 @@
     <neverBlock>true</neverBlock>
     <appender-ref ref="json"/>
   </appender>
+  <appender name="auditLines" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder>
+      <charset>UTF-8</charset>
+      <pattern>%msg%n</pattern>
+    </encoder>
+  </appender>
+  <appender name="auditQueue" class="dev.lattice.cli.node.AuditAppender">
+    <queueSize>32768</queueSize>
+    <appender-ref ref="auditLines"/>
+  </appender>
+  <logger name="dev.lattice.audit" level="INFO" additivity="false">
+    <appender-ref ref="auditQueue"/>
+  </logger>
   <appender name="connectionLosses" class="dev.lattice.cli.node.ConnectionLossAppender"/>
   <logger name="org.apache.zookeeper" level="ERROR" additivity="false">
     <appender-ref ref="connectionLosses"/>

@@ -13,6 +13,7 @@ import dev.lattice.archive.write.Archiver;
 import dev.lattice.log.LogEntry;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Author;
@@ -27,9 +28,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +90,33 @@ class ArchiverTest {
                         "a", FakeCluster.DELETED, "later", FakeCluster.DELETED, "b", "b\n", "c", "c\n", "d", "d\n"));
         assertThat(restored.revocations()).isEqualTo(cluster.revocations);
         assertThat(restored.result().lostFreezes()).singleElement().asString().contains("Document b", "signer");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyTimeHasTheLatestLegalHolds(boolean isLogExpired) throws Exception {
+        var hold = new LegalHold(1, true, "counsel", cluster.millis());
+        List.of("a", "b").forEach(documentId -> cluster.appendRecord(new LogRecord.Hold(documentId, hold, null)));
+        fixture.runRounds(archiver, 2);
+        long targetMillis = cluster.millis();
+        fixture.runRounds(archiver, 1);
+        cluster.typeText("later", "x");
+        cluster.appendRecord(new LogRecord.Hold("b", new LegalHold(2, false, "judge", cluster.millis()), null));
+        List.of("c", "later").forEach(documentId -> cluster.appendRecord(new LogRecord.Hold(documentId, hold, null)));
+        if (isLogExpired) {
+            cluster.shards.forEach(shard -> shard.expiredIndex = shard.records.size());
+        }
+        fixture.runRounds(archiver, 2);
+
+        Map<String, Boolean> holdsById = new HashMap<>();
+        Consumer<StoredDocument> recordHold = document -> holdsById.put(
+                document.getDocumentId(), document.readHead().hold().isActive());
+        ArchiveFixture.Restored restored = fixture.restoreTexts(targetMillis, false, recordHold);
+        assertThat(holdsById).isEqualTo(Map.of("a", true, "b", false, "c", true, "d", false));
+        assertThat(restored.result().lostFreezes()).singleElement().asString().contains("Document later", "counsel");
+        holdsById.clear();
+        fixture.restoreTexts(RestorePlan.LATEST, false, recordHold);
+        assertThat(holdsById).isEqualTo(Map.of("a", true, "b", false, "c", true, "d", false, "later", true));
     }
 
     @Test

@@ -69,11 +69,12 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Like {@link #sendRequest}, with another token and a response of any type. A {@code path} that starts with a slash is absolute. */
-    public HttpResponse<String> sendRequestAs(String bearerToken, String method, String path, String body)
+    public HttpResponse<String> sendRequestAs(
+            String bearerToken, String method, String path, String body, String... headers)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (true) {
-            var response = sendRequestOnce(bearerToken, method, path, body);
+            var response = sendRequestOnce(bearerToken, method, path, body, headers);
             OptionalLong retryAfterSeconds = response.headers().firstValueAsLong("Retry-After");
             boolean isUnavailable = response.statusCode() == 503;
             boolean isRateLimited = response.statusCode() == 429 && retryAfterSeconds.isPresent();
@@ -88,15 +89,15 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Like {@link #sendRequestAs}, without repetition, for tests of limits. */
-    public HttpResponse<String> sendRequestOnce(String bearerToken, String method, String path, String body)
+    public HttpResponse<String> sendRequestOnce(
+            String bearerToken, String method, String path, String body, String... headers)
             throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(
                         cluster.getGatewayUrls().get(0).resolve(path.startsWith("/") ? path : "/v1/documents/" + path))
                 .header("Authorization", "Bearer " + bearerToken)
                 .header("Content-Type", "application/json")
-                .method(method, BodyPublishers.ofString(body))
-                .build();
-        return client.send(request, BodyHandlers.ofString());
+                .method(method, BodyPublishers.ofString(body));
+        return client.send((headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofString());
     }
 
     /** Creates a document. Only a request that was repeated after a 503 may find that its first attempt has created it. */

@@ -18,6 +18,10 @@ public enum Feature {
     PRESENCE_LISTS(3),
     /** EDITS leaves the heartbeat interval as it is. */
     STABLE_HEARTBEAT_INTERVAL(3),
+    /** The record of a legal hold, and the refusal of a deletion. */
+    LEGAL_HOLDS(5),
+    /** An owner checks the version that an edit or a deletion requires. */
+    CONDITIONAL_WRITES(5),
     /** Listing and the change feed. A replica of a lower level does not store the log index of a change. */
     CATALOG(5),
     /** An owner lets other sequencers witness the commits that a replica lacks. */

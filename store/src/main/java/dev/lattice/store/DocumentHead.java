@@ -1,6 +1,7 @@
 package dev.lattice.store;
 
 import dev.lattice.ot.Schema;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
@@ -24,11 +25,12 @@ public record DocumentHead(
         ConflictState conflicts,
         int schemaVersion,
         boolean stopped,
-        boolean hasComments)
+        boolean hasComments,
+        LegalHold hold)
         implements Encodable {
     /** The head of a document that was never created. */
-    public static final DocumentHead ABSENT =
-            new DocumentHead(0, 0, null, false, ConflictState.INITIAL, Schema.INITIAL_VERSION, false, false);
+    public static final DocumentHead ABSENT = new DocumentHead(
+            0, 0, null, false, ConflictState.INITIAL, Schema.INITIAL_VERSION, false, false, LegalHold.NONE);
 
     /** The nonce of a head that this replica has rebuilt; see {@link LostMetadata}. Other replicas may have the original. */
     static final long LOST_NONCE = 0;
@@ -42,6 +44,7 @@ public record DocumentHead(
     private static final int SCHEMA_VERSION_FLAG = 4;
     private static final int STOPPED_FLAG = 8;
     private static final int CHECKS_FLAG = 16;
+    private static final int HOLD_FLAG = 32;
     private static final int COMMENTS_FLAG = 64;
 
     static DocumentHead readFrom(ByteReader reader) {
@@ -61,7 +64,8 @@ public record DocumentHead(
                         hasChecks ? reader.readVarint() : 0),
                 (flags & SCHEMA_VERSION_FLAG) != 0 ? reader.readVarint32() : Schema.INITIAL_VERSION,
                 (flags & STOPPED_FLAG) != 0,
-                (flags & COMMENTS_FLAG) != 0);
+                (flags & COMMENTS_FLAG) != 0,
+                (flags & HOLD_FLAG) != 0 ? LegalHold.readFrom(reader) : LegalHold.NONE);
     }
 
     public boolean exists() {
@@ -81,7 +85,15 @@ public record DocumentHead(
     /** Returns the part of this head that is the same after a rebuild. */
     DocumentHead keepRebuiltFields() {
         return new DocumentHead(
-                RESET_NONCE, deleted ? 1 : seq, freeze, deleted, ConflictState.INITIAL, schemaVersion, stopped, false);
+                RESET_NONCE,
+                deleted ? 1 : seq,
+                freeze,
+                deleted,
+                ConflictState.INITIAL,
+                schemaVersion,
+                stopped,
+                false,
+                hold);
     }
 
     /** Returns a number from 1 to 2^53 - 1 that changes when the document is re-created, restored into a new cluster, or continued by a forced recovery of its shard. */
@@ -94,24 +106,45 @@ public record DocumentHead(
     public DocumentHead applyRecord(LogRecord record) {
         if (record instanceof LogRecord.Deletion) {
             return new DocumentHead(
-                    nonce, seq, null, true, ConflictState.INITIAL, Schema.INITIAL_VERSION, false, false);
+                    nonce,
+                    seq,
+                    null,
+                    true,
+                    ConflictState.INITIAL,
+                    Schema.INITIAL_VERSION,
+                    false,
+                    false,
+                    LegalHold.NONE);
         }
         if (stopped || record instanceof LogRecord.Uninterpretable) {
             return withStopped(!deleted);
         }
         if (record instanceof LogRecord.NonceReset) {
-            return new DocumentHead(RESET_NONCE, seq, freeze, deleted, conflicts, schemaVersion, false, hasComments);
+            return new DocumentHead(
+                    RESET_NONCE, seq, freeze, deleted, conflicts, schemaVersion, false, hasComments, hold);
         }
         if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
             return new DocumentHead(
-                    nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false, hasComments);
+                    nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false, hasComments, hold);
         }
         if ((ConflictState.storesConflicts(record) || record instanceof LogRecord.CheckCompletion) && !deleted) {
             return new DocumentHead(
-                    nonce, seq, freeze, false, conflicts.applyRecord(record), schemaVersion, false, hasComments);
+                    nonce, seq, freeze, false, conflicts.applyRecord(record), schemaVersion, false, hasComments, hold);
+        }
+        if (record instanceof LogRecord.Hold change && !deleted) {
+            return new DocumentHead(
+                    nonce,
+                    seq,
+                    freeze,
+                    false,
+                    conflicts,
+                    schemaVersion,
+                    false,
+                    hasComments,
+                    hold.selectLater(change.hold()));
         }
         if (record instanceof LogRecord.CommentThreads && !deleted) {
-            return new DocumentHead(nonce, seq, freeze, false, conflicts, schemaVersion, false, true);
+            return new DocumentHead(nonce, seq, freeze, false, conflicts, schemaVersion, false, true, hold);
         }
         if (!(record instanceof LogRecord.Numbered numbered) || numbered.seq() <= seq) {
             return this;
@@ -128,11 +161,12 @@ public record DocumentHead(
                 conflicts.applyRecord(record),
                 Math.max(schemaVersion, numbered.schemaVersion()),
                 false,
-                hasComments);
+                hasComments,
+                hold);
     }
 
     DocumentHead withStopped(boolean isStopped) {
-        return new DocumentHead(nonce, seq, freeze, deleted, conflicts, schemaVersion, isStopped, hasComments);
+        return new DocumentHead(nonce, seq, freeze, deleted, conflicts, schemaVersion, isStopped, hasComments, hold);
     }
 
     @Override
@@ -147,12 +181,16 @@ public record DocumentHead(
                 | (conflicts.reportedSeq() > 0 ? CHECKS_FLAG : 0)
                 | (hasSchemaVersion ? SCHEMA_VERSION_FLAG : 0)
                 | (stopped ? STOPPED_FLAG : 0)
+                | (hold.revision() > 0 ? HOLD_FLAG : 0)
                 | (hasComments ? COMMENTS_FLAG : 0));
         if (conflicts.reportedSeq() > 0) {
             writer.writeVarint(conflicts.reportedSeq()).writeVarint(conflicts.checkedSeq());
         }
         if (hasSchemaVersion) {
             writer.writeVarint(schemaVersion);
+        }
+        if (hold.revision() > 0) {
+            hold.writeTo(writer);
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.lattice.store;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RequestKey;
@@ -115,6 +116,11 @@ public sealed interface LogRecord {
                         documentId, reader.readList(fields -> StoredThread.readFrom(fields.readDelimited())));
             case CommentAnchors.KIND -> new CommentAnchors(documentId, reader.readString(), reader.readBytes());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
+            case Hold.KIND ->
+                new Hold(
+                        documentId,
+                        LegalHold.readFrom(reader),
+                        reader.hasRemaining() ? RequestKey.readFrom(reader) : null);
             case Deletion.KIND -> new Deletion(documentId);
             case Restoration.KIND ->
                 new Restoration(documentId, reader.readBoolean(), reader.readList(StoredDocument::readValue));
@@ -507,6 +513,21 @@ public sealed interface LogRecord {
         public byte[] encode() {
             ByteWriter writer = startRecord(KIND, documentId, 64);
             stamp.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** Sets the legal hold. It is also the outcome of {@code requestKey}, so a late attempt cannot undo a later change. */
+    record Hold(String documentId, LegalHold hold, @Nullable RequestKey requestKey) implements LogRecord {
+        private static final int KIND = 80;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 64);
+            hold.writeTo(writer);
+            if (requestKey != null) {
+                requestKey.writeTo(writer);
+            }
             return writer.toByteArray();
         }
     }

@@ -28,7 +28,8 @@ final class LostMetadata {
                 rebuildConflictState(stored.head().conflicts(), store, keys),
                 Schema.INITIAL_VERSION,
                 stored.head().stopped(),
-                stored.head().hasComments());
+                stored.head().hasComments(),
+                stored.head().hold());
         return new DocumentMetadata(head, rebuildSchedule(store, keys), stored.changeIndex());
     }
 

@@ -40,6 +40,9 @@ record RequestOutcomes(int shard) {
         if (record instanceof LogRecord.RequestRefusal refusal) {
             return new Outcome(refusal.requestKey(), refusal.response());
         }
+        if (record instanceof LogRecord.Hold change && change.requestKey() != null) {
+            return new Outcome(change.requestKey(), new DocumentResponse.Hold(change.hold()));
+        }
         return record instanceof LogRecord.VersionName name && name.requestKey() != null
                 ? new Outcome(name.requestKey(), new DocumentResponse.Committed(name.seq()))
                 : null;

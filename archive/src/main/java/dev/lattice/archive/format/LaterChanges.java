@@ -1,6 +1,7 @@
 package dev.lattice.archive.format;
 
 import dev.lattice.log.LogEntry;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.FreezeStamp;
 import dev.lattice.store.LogRecord;
@@ -19,13 +20,15 @@ import java.util.TreeSet;
 public final class LaterChanges {
     private final NavigableSet<String> deletedIds = new TreeSet<>();
     private final Map<String, FreezeStamp> freezesById = new HashMap<>();
+    private final Map<String, LegalHold> holdsById = new HashMap<>();
 
     /** Returns whether {@link #addHead} uses {@code head}. */
     public static boolean isRelevant(DocumentHead head) {
-        return head.deleted() || head.freeze() != null;
+        return head.deleted() || head.freeze() != null || head.hold().revision() > 0;
     }
 
     public void addHead(String documentId, DocumentHead head) {
+        addHold(documentId, head.hold());
         if (head.deleted()) {
             deletedIds.add(documentId);
         } else if (head.freeze() != null) {
@@ -38,6 +41,14 @@ public final class LaterChanges {
             deletedIds.add(record.documentId());
         } else if (record instanceof LogRecord.Freeze freeze) {
             freezesById.put(record.documentId(), freeze.stamp());
+        } else if (record instanceof LogRecord.Hold change) {
+            addHold(record.documentId(), change.hold());
+        }
+    }
+
+    private void addHold(String documentId, LegalHold hold) {
+        if (hold.revision() > 0) {
+            holdsById.merge(documentId, hold, LegalHold::selectLater);
         }
     }
 
@@ -45,19 +56,35 @@ public final class LaterChanges {
     public Set<String> listDocumentIds() {
         Set<String> documentIds = new HashSet<>(deletedIds);
         documentIds.addAll(freezesById.keySet());
+        documentIds.addAll(holdsById.keySet());
         return documentIds;
     }
 
-    /** Erases {@code document} if it was deleted later, and otherwise returns a description of the freeze that it lacks. */
+    /**
+     * Erases {@code document} if it was deleted later, and otherwise gives it its latest legal hold. Returns a description of
+     * the freeze that it lacks, or of the hold that has no document.
+     */
     public Optional<String> applyChanges(StoredDocument document) {
         String documentId = document.getDocumentId();
-        FreezeStamp freeze = freezesById.get(documentId);
         if (deletedIds.contains(documentId)) {
-            document.applyEntries(List.of(new LogEntry(0, 0, new LogRecord.Deletion(documentId).encode())));
-        } else if (freeze != null && document.readHead().freeze() == null) {
-            return Optional.of("Document %s lacks the freeze by %s at %s"
-                    .formatted(documentId, freeze.user(), Instant.ofEpochMilli(freeze.timeMillis())));
+            applyRecord(document, new LogRecord.Deletion(documentId));
+            return Optional.empty();
         }
-        return Optional.empty();
+        LegalHold hold = holdsById.get(documentId);
+        if (hold != null && document.readHead().exists()) {
+            applyRecord(document, new LogRecord.Hold(documentId, hold, null));
+        } else if (hold != null && hold.isActive()) {
+            return Optional.of("Document %s did not exist yet, but is under a legal hold by %s since %s"
+                    .formatted(documentId, hold.user(), Instant.ofEpochMilli(hold.timeMillis())));
+        }
+        FreezeStamp freeze = freezesById.get(documentId);
+        return freeze != null && document.readHead().freeze() == null
+                ? Optional.of("Document %s lacks the freeze by %s at %s"
+                        .formatted(documentId, freeze.user(), Instant.ofEpochMilli(freeze.timeMillis())))
+                : Optional.empty();
+    }
+
+    private static void applyRecord(StoredDocument document, LogRecord record) {
+        document.applyEntries(List.of(new LogEntry(0, 0, record.encode())));
     }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param finishedMillis the copy reflects no entry that was committed after this time
  * @param indexesByStartId the log index at which each range of document IDs was read. Only damaged replicas cause a second range
  * @param valueBytes the size of the values before compression
- * @param headFiles repeat the heads of the deleted and frozen documents, for a restore to an earlier time
+ * @param headFiles repeat the heads of the documents that were deleted, frozen or held, for a restore to an earlier time
  * @param omissions one line for each document or range of IDs that could not be read
  */
 public record ShardCopy(

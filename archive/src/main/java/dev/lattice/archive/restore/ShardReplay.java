@@ -24,7 +24,7 @@ public final class ShardReplay {
     }
 
     /**
-     * @param lostFreezes one line for each document that was frozen after the time of the restore
+     * @param lostFreezes one line for each document that was frozen, or created and held, after the time of the restore
      * @param omissions one line for each document or range of IDs that cannot be restored
      */
     public record Result(long documentCount, List<String> lostFreezes, List<String> omissions) {

@@ -3,6 +3,7 @@ package dev.lattice.cli.warmup;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import dev.lattice.cli.bench.TargetOptions;
+import dev.lattice.gateway.auth.AuditLog;
 import dev.lattice.gateway.auth.TokenIssuer;
 import dev.lattice.gateway.netty.GatewayServer;
 import dev.lattice.loadgen.generator.LoadGenerator;
@@ -154,6 +155,9 @@ public final class JitWarmup {
         var projectLogger = ((LoggerContext) LoggerFactory.getILoggerFactory()).getLogger("dev.lattice");
         Level previousLevel = projectLogger.getLevel();
         projectLogger.setLevel(Level.ERROR);
+        var auditLogger = projectLogger.getLoggerContext().getLogger(AuditLog.LOGGER_NAME);
+        Level previousAuditLevel = auditLogger.getLevel();
+        auditLogger.setLevel(Level.OFF);
         try (var directory = WarmupDirectory.create(parentDirectory);
                 var cluster = new WarmupCluster(topology.credentials())) {
             cluster.startSequencers(topology.sequencerCount(), directory.path());
@@ -168,6 +172,7 @@ public final class JitWarmup {
             return false;
         } finally {
             projectLogger.setLevel(previousLevel);
+            auditLogger.setLevel(previousAuditLevel);
             Thread.setDefaultUncaughtExceptionHandler(haltingHandler);
         }
         compactHeap();

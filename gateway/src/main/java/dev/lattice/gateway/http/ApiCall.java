@@ -64,6 +64,8 @@ public final class ApiCall {
 
     private final ByteChunks body;
     private final Job job;
+    private final Optional<EntityTag> requiredVersion;
+    private final Map<String, String> auditParameters;
 
     ApiCall(
             GatewayCore core,
@@ -72,7 +74,9 @@ public final class ApiCall {
             Map<String, String> pathParameters,
             ApiRequest request,
             ByteChunks body,
-            Job job) {
+            Job job,
+            Map<String, String> auditParameters) {
+        this.auditParameters = auditParameters;
         this.core = core;
         this.requests = core.getRequests();
         this.clusterLevel = core.getClusterLevel();
@@ -88,6 +92,10 @@ public final class ApiCall {
         this.idempotencyKey = Objects.requireNonNullElse(request.idempotencyKey(), "");
         this.body = body;
         this.job = job;
+        this.requiredVersion = EntityTag.parseIfMatch(request.ifMatch());
+        if (requiredVersion.isPresent() && !request.method().equals("GET")) {
+            requireFeature(Feature.CONDITIONAL_WRITES);
+        }
     }
 
     boolean isEnabled(Feature feature) {
@@ -96,6 +104,11 @@ public final class ApiCall {
 
     GatewayCore getCore() {
         return core;
+    }
+
+    /** Adds a value of the body to the call's audit record. */
+    void addAuditParameter(String name, String value) {
+        auditParameters.put(name, value);
     }
 
     Job getJob() {
@@ -117,7 +130,7 @@ public final class ApiCall {
     }
 
     /**
-     * Returns a key that only a repetition of this call shares: one with the same user, Idempotency-Key, method, target and body.
+     * Returns a key that only a repetition of this call shares: one with the same user, Idempotency-Key, method, target, If-Match and body.
      *
      * @param step distinguishes the requests that one call sends to the owner
      * @param parsedBody an encoding of the body's values, which does not depend on the JSON's spacing, order or escapes
@@ -132,7 +145,8 @@ public final class ApiCall {
                 .writeString(idempotencyKey)
                 .writeString(head.method())
                 .writeString(head.path())
-                .writeString(new TreeMap<>(query).toString())
+                .writeString(new TreeMap<>(query)
+                        + requiredVersion.map(EntityTag::toHeader).orElse(""))
                 .writeVarint(step)
                 .toByteArray());
         digest.update(parsedBody);
@@ -147,7 +161,7 @@ public final class ApiCall {
 
     /** Returns what an edit of this call carries to the owner for its conflict check. */
     Originals createOriginals(byte[] encoded, byte[] resumeToken) {
-        long generation = findQueryNumber("generation", 1).orElse(0);
+        long generation = findGeneration().orElse(0);
         ResumeClaims claims = resumeTokens.verifyToken(resumeToken, grant.user(), getDocumentId(), generation);
         return new Originals(encoded, resumeTokens.findReadableVersions(claims, grant, getDocumentId()));
     }
@@ -302,10 +316,35 @@ public final class ApiCall {
         return request.toBytes();
     }
 
+    Optional<EntityTag> findRequiredVersion() {
+        return requiredVersion;
+    }
+
+    /** Returns the versions that the caller has, by the header If-None-Match. */
+    List<EntityTag> listCachedVersions() {
+        return EntityTag.parseList(Objects.toString(head.ifNoneMatch(), ""));
+    }
+
+    /** Returns the generation that the query or the header If-Match names. */
+    OptionalLong findGeneration() {
+        OptionalLong named = findQueryNumber("generation", 1);
+        if (requiredVersion.isEmpty()) {
+            return named;
+        }
+        long generation = requiredVersion.get().generation();
+        if (named.orElse(generation) != generation) {
+            throw EntityTag.createMismatch();
+        }
+        return OptionalLong.of(generation);
+    }
+
     private DocumentRequest addGeneration(DocumentRequest request) {
-        OptionalLong generation = findQueryNumber("generation", 1);
+        OptionalLong generation = findGeneration();
         return generation.isPresent()
-                ? new DocumentRequest.IfGeneration(generation.getAsLong(), request.toBytes())
+                ? new DocumentRequest.IfGeneration(
+                        generation.getAsLong(),
+                        request.toBytes(),
+                        requiredVersion.map(EntityTag::seq).orElse(0L))
                 : request;
     }
 
@@ -321,7 +360,9 @@ public final class ApiCall {
         requests.send(job, getDocumentId(), request, repeatsIfBusy, result::complete);
         return result.thenApply(response -> {
             if (response instanceof DocumentResponse.Failure failure) {
-                throw new RefusalException(failure);
+                throw failure.code() == ErrorCode.GENERATION_MISMATCH && requiredVersion.isPresent()
+                        ? EntityTag.createMismatch()
+                        : new RefusalException(failure);
             }
             return responseType.cast(response);
         });

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param path as in docs/openapi.yaml: {@code {id}} is the document, and any other {@code {name}} is a path parameter
  * @param requiredRole checked, with the token's document, before the body is read
  * @param queryParameters the names that the route accepts
+ * @param acceptsIfMatch whether the handler enforces that header. Other routes refuse it
  */
 public record ApiRoute(
         String method,
@@ -22,7 +23,18 @@ public record ApiRoute(
         Role requiredRole,
         int maxBodyBytes,
         Handler handler,
-        List<String> queryParameters) {
+        List<String> queryParameters,
+        boolean acceptsIfMatch) {
+    ApiRoute(
+            String method,
+            String path,
+            Role requiredRole,
+            int maxBodyBytes,
+            Handler handler,
+            List<String> queryParameters) {
+        this(method, path, requiredRole, maxBodyBytes, handler, queryParameters, false);
+    }
+
     /** Creates a route whose only query parameter is {@code generation}. */
     ApiRoute(String method, String path, Role requiredRole, int maxBodyBytes, Handler handler) {
         this(method, path, requiredRole, maxBodyBytes, handler, List.of("generation"));
@@ -37,7 +49,11 @@ public record ApiRoute(
     ApiRoute withQueryParameters(String... names) {
         List<String> allNames =
                 Stream.concat(Stream.of(names), queryParameters.stream()).toList();
-        return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, allNames);
+        return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, allNames, acceptsIfMatch);
+    }
+
+    ApiRoute withIfMatch() {
+        return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, queryParameters, true);
     }
 
     /** Returns whether the handler limits its answer to the token's documents. */

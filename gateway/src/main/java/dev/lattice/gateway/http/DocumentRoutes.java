@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Creating, reading and editing a document. See docs/http-api.md. */
@@ -30,9 +31,15 @@ final class DocumentRoutes {
                             DocumentRoutes::createDocument)
                     .withQueryParameters(DocxComments.PARAMETER),
             new ApiRoute("GET", "/v1/documents/{id}", Role.VIEWER, 0, DocumentRoutes::readDocument)
-                    .withQueryParameters("seq", "time"),
+                    .withQueryParameters("seq", "time")
+                    .withIfMatch(),
             new ApiRoute(
-                    "POST", "/v1/documents/{id}/edits", Role.EDITOR, MAX_EDIT_BODY_BYTES, DocumentRoutes::submitEdit),
+                            "POST",
+                            "/v1/documents/{id}/edits",
+                            Role.EDITOR,
+                            MAX_EDIT_BODY_BYTES,
+                            DocumentRoutes::submitEdit)
+                    .withIfMatch(),
             new ApiRoute("GET", "/v1/documents/{id}/edits", Role.VIEWER, 0, DocumentRoutes::readEdits)
                     .withQueryParameters("after", "limit"),
             new ApiRoute("GET", "/v1/documents/{id}/placement", Role.ADMIN, 0, DocumentRoutes::readPlacement));
@@ -52,18 +59,58 @@ final class DocumentRoutes {
     }
 
     private static CompletableFuture<ApiResponse> readDocument(ApiCall call) {
-        return HistoryRoutes.readSelectedVersion(call)
-                .thenCompose(content -> call.convertInPieces(
-                                content.chunks().size(),
-                                () -> call.renderJson(content.chunks().size(), json -> {
-                                            json.writeStringField("id", call.getDocumentId());
-                                            json.writeNumberField("seq", content.seq());
-                                            json.writeFieldName("content");
-                                            DeltaJson.writePieces(json, new ChunkedDelta(content.chunks())::forEach);
-                                        })
-                                        .withHeader("Lattice-Generation", Long.toString(content.generation())))
-                        .thenApply(response -> response.withHeader(
-                                "Lattice-Resume-Token", call.issueResumeToken(content.generation(), content.seq()))));
+        List<EntityTag> cached = call.listCachedVersions();
+        boolean readsLatest = call.findQueryParameter("seq").isEmpty()
+                && call.findQueryParameter("time").isEmpty();
+        if (cached.size() != 1 || !readsLatest || call.findRequiredVersion().isPresent()) {
+            return readContent(call);
+        }
+        // An empty page of the log shows that the version is current, without loading its content.
+        EntityTag version = cached.get(0);
+        return call.requestOwner(new DocumentRequest.ReadEntries(version.seq(), 1), DocumentResponse.class)
+                .handle((response, failure) -> response instanceof DocumentResponse.Entries page
+                        && page.generation() == version.generation()
+                        && page.entries().isEmpty())
+                .thenCompose(isCurrent -> isCurrent
+                        ? CompletableFuture.completedFuture(createNotModified(call, version))
+                        : readContent(call));
+    }
+
+    private static CompletableFuture<ApiResponse> readContent(ApiCall call) {
+        return HistoryRoutes.readSelectedVersion(call).thenCompose(content -> {
+            var version = new EntityTag(content.generation(), content.seq());
+            if (call.listCachedVersions().contains(version)) {
+                return CompletableFuture.completedFuture(createNotModified(call, version));
+            }
+            return call.convertInPieces(
+                            content.chunks().size(),
+                            () -> call.renderJson(content.chunks().size(), json -> {
+                                json.writeStringField("id", call.getDocumentId());
+                                json.writeNumberField("seq", content.seq());
+                                json.writeFieldName("content");
+                                DeltaJson.writePieces(json, new ChunkedDelta(content.chunks())::forEach);
+                            }))
+                    .thenApply(response -> addVersionHeaders(call, response, version));
+        });
+    }
+
+    private static ApiResponse createNotModified(ApiCall call, EntityTag version) {
+        return addVersionHeaders(call, new ApiResponse(304, "application/json", new byte[0]), version);
+    }
+
+    private static ApiResponse addVersionHeaders(ApiCall call, ApiResponse response, EntityTag version) {
+        return response.withHeader("ETag", version.toHeader())
+                .withHeader("Lattice-Generation", Long.toString(version.generation()))
+                .withHeader("Lattice-Resume-Token", call.issueResumeToken(version.generation(), version.seq()));
+    }
+
+    /** Answers a saved edit. It has an ETag if the request has named the generation, so that conditional edits can follow each other. */
+    static ApiResponse createEditResponse(ApiCall call, DocumentResponse.Committed committed) {
+        var response = ApiResponse.createJson(200, json -> json.writeNumberField("seq", committed.seq()));
+        OptionalLong generation = call.findGeneration();
+        return generation.isEmpty()
+                ? response
+                : response.withHeader("ETag", new EntityTag(generation.getAsLong(), committed.seq()).toHeader());
     }
 
     private static CompletableFuture<ApiResponse> submitEdit(ApiCall call) {
@@ -72,8 +119,7 @@ final class DocumentRoutes {
                         .exceptionally(failure -> {
                             throw edit.explainRefusal(HttpApi.toRefusal(failure));
                         }))
-                .thenApply(committed ->
-                        ApiResponse.createJson(200, json -> json.writeNumberField("seq", committed.seq())));
+                .thenApply(committed -> createEditResponse(call, committed));
     }
 
     private static CompletableFuture<ApiResponse> readEdits(ApiCall call) {

@@ -42,12 +42,24 @@ final class HistoryRoutes {
                     .withQueryParameters("after"),
             createRoute("GET", "/redline", Role.VIEWER, 0, HistoryRoutes::readRedline)
                     .withQueryParameters("from", "to"),
-            createRoute("POST", "/restore", Role.EDITOR, MAX_BODY_BYTES, HistoryRoutes::restoreVersion));
+            createRoute("POST", "/restore", Role.EDITOR, MAX_BODY_BYTES, HistoryRoutes::restoreVersion)
+                    .withIfMatch());
 
     private HistoryRoutes() {}
 
     /** Reads the version that the parameter {@code seq} or {@code time} selects, or else the current one. */
     static CompletableFuture<DocumentResponse.Content> readSelectedVersion(ApiCall call) {
+        return readQueriedVersion(call).thenApply(content -> {
+            if (call.findRequiredVersion()
+                    .filter(required -> required.seq() != content.seq())
+                    .isPresent()) {
+                throw EntityTag.createMismatch();
+            }
+            return content;
+        });
+    }
+
+    private static CompletableFuture<DocumentResponse.Content> readQueriedVersion(ApiCall call) {
         OptionalLong seq = call.findQueryNumber("seq", 1);
         Optional<String> time = call.findQueryParameter("time");
         if (time.isEmpty()) {
@@ -180,7 +192,7 @@ final class HistoryRoutes {
         return call.parseBody(body -> Json.readPositiveLongs(body, List.of("seq", "baseSeq")))
                 .thenCompose(fields ->
                         submitRestoringEdit(call, call.getGrant().requireVersion(fields.get(0)), fields.get(1)))
-                .thenApply(HistoryRoutes::createSeqResponse);
+                .thenApply(committed -> DocumentRoutes.createEditResponse(call, committed));
     }
 
     private static CompletableFuture<DocumentResponse.Committed> submitRestoringEdit(

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.GatewayCore;
+import dev.lattice.gateway.auth.AuditLog;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
@@ -10,6 +11,8 @@ import dev.lattice.runtime.budget.Job;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -26,6 +29,7 @@ public final class HttpApi {
                     DocxRoutes.ROUTES,
                     HistoryRoutes.ROUTES,
                     LifecycleRoutes.ROUTES,
+                    HoldRoutes.ROUTES,
                     ConflictRoutes.ROUTES,
                     CommentRoutes.ROUTES,
                     NameRoutes.ROUTES,
@@ -34,6 +38,7 @@ public final class HttpApi {
             .toList();
 
     private static final String BEARER_PREFIX = "Bearer ";
+    private static final Set<String> UNAUDITED_PARAMETERS = Set.of("id", "cursor");
 
     private final GatewayCore core;
     private final ConversionQueues conversions;
@@ -45,6 +50,7 @@ public final class HttpApi {
         private final Map<String, String> pathParameters;
         private final ApiRequest request;
         private final Grant grant;
+        private final Map<String, String> auditParameters = new TreeMap<>();
 
         private Admission(ApiRoute route, Map<String, String> pathParameters, ApiRequest request, Grant grant) {
             this.route = route;
@@ -80,14 +86,47 @@ public final class HttpApi {
                     .whenComplete((response, failure) -> {
                         callCount--;
                         if (failure == null) {
+                            writeAuditRecord(null);
                             onResponse.accept(response);
                         } else {
-                            onRefused.accept(toRefusal(failure));
+                            RefusalException refusal = toRefusal(failure);
+                            writeAuditRecord(refusal);
+                            onRefused.accept(refusal);
                         }
                         if (onIdle != null) {
                             runWhenIdle(onIdle);
                         }
                     });
+        }
+
+        private void requireAccess() {
+            String documentId = ApiCall.getDocumentId(pathParameters);
+            try {
+                grant.requireRole(route.isPrefixQuery() ? grant.scope() : documentId, route.requiredRole());
+                core.getRevocations().requireNotRevoked(grant, documentId);
+            } catch (RefusalException refusal) {
+                writeAuditRecord(refusal);
+                throw refusal;
+            }
+        }
+
+        /** The document's log is the record of a saved edit. A rate limit refuses too many requests to record them. */
+        private void writeAuditRecord(@Nullable RefusalException refusal) {
+            if (refusal == null
+                    ? route.method().equals("POST") && route.path().endsWith("/edits")
+                    : refusal.getCode() == ErrorCode.RATE_LIMITED) {
+                return;
+            }
+            auditParameters.putAll(pathParameters);
+            request.query().forEach((name, values) -> auditParameters.put(name, String.join(",", values)));
+            auditParameters.keySet().removeAll(UNAUDITED_PARAMETERS);
+            AuditLog.writeRecord(
+                    core.getWallClockMillis(),
+                    route.method() + " " + route.path(),
+                    grant,
+                    ApiCall.getDocumentId(pathParameters),
+                    refusal == null ? "ok" : refusal.getCode().getWireName(),
+                    auditParameters);
         }
 
         private CompletableFuture<ApiResponse> startCall(ByteChunks body, Supplier<Job> getJob) {
@@ -98,7 +137,8 @@ public final class HttpApi {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }
             return route.handler()
-                    .handleCall(new ApiCall(core, conversions, grant, pathParameters, request, body, getJob.get()));
+                    .handleCall(new ApiCall(
+                            core, conversions, grant, pathParameters, request, body, getJob.get(), auditParameters));
         }
     }
 
@@ -132,13 +172,16 @@ public final class HttpApi {
             requireValidDocumentId(documentId);
         }
         route.requireKnownParameters(request.query().keySet());
+        if (request.ifMatch() != null && !route.acceptsIfMatch()) {
+            throw Json.createMalformed("This request does not support the header If-Match");
+        }
         core.getAuthenticator()
                 .authenticate(
                         readBearerToken(request.authorization()),
                         grant -> {
-                            grant.requireRole(route.isPrefixQuery() ? grant.scope() : documentId, route.requiredRole());
-                            core.getRevocations().requireNotRevoked(grant, documentId);
-                            onAdmitted.accept(new Admission(route, parameters, request, grant));
+                            var admission = new Admission(route, parameters, request, grant);
+                            admission.requireAccess();
+                            onAdmitted.accept(admission);
                         },
                         onRefused);
     }

@@ -27,13 +27,15 @@ final class LifecycleRoutes {
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument)
-                    .withQueryParameters("format", "seq", "time", DocxComments.PARAMETER),
+                    .withQueryParameters("format", "seq", "time", DocxComments.PARAMETER)
+                    .withIfMatch(),
             new ApiRoute(
-                    "POST",
-                    "/v1/documents/{id}/freeze",
-                    Role.ADMIN,
-                    MAX_FREEZE_BODY_BYTES,
-                    LifecycleRoutes::freezeDocument),
+                            "POST",
+                            "/v1/documents/{id}/freeze",
+                            Role.ADMIN,
+                            MAX_FREEZE_BODY_BYTES,
+                            LifecycleRoutes::freezeDocument)
+                    .withIfMatch(),
             new ApiRoute(
                     "GET",
                     "/v1/documents/{id}/freeze",
@@ -42,7 +44,8 @@ final class LifecycleRoutes {
                     call -> call.requestOwner(new DocumentRequest.ReadFreeze(), DocumentResponse.Frozen.class)
                             .thenCompose(freeze -> describeFreeze(call, freeze))),
             new ApiRoute("DELETE", "/v1/documents/{id}", Role.ADMIN, 0, LifecycleRoutes::deleteDocument)
-                    .withQueryParameters("frozenSeq"));
+                    .withQueryParameters("frozenSeq")
+                    .withIfMatch());
 
     private LifecycleRoutes() {}
 
@@ -80,7 +83,7 @@ final class LifecycleRoutes {
         String user = call.getGrant().user();
         String authorName = call.getAuthorName();
         return call.parseBody(body -> parseFreeze(user, authorName, body))
-                .thenCompose(request -> call.requestWrite(request, DocumentResponse.Frozen.class))
+                .thenCompose(request -> requestFreeze(call, request))
                 .thenCompose(freeze -> describeFreeze(call, freeze).exceptionally(failure -> {
                     // A 4xx would promise that nothing changed.
                     throw new RefusalException(
@@ -91,6 +94,23 @@ final class LifecycleRoutes {
                                             HttpApi.toRefusal(failure).getMessage()),
                             DIGEST_RETRY_MILLIS);
                 }));
+    }
+
+    /** A freeze already names its version, so If-Match becomes that one. */
+    private static CompletableFuture<DocumentResponse.Frozen> requestFreeze(
+            ApiCall call, DocumentRequest.Freeze request) {
+        EntityTag required = call.findRequiredVersion().orElse(null);
+        if (required == null) {
+            return call.requestWrite(request, DocumentResponse.Frozen.class);
+        }
+        if (request.seq() != 0 && request.seq() != required.seq()) {
+            throw EntityTag.createMismatch();
+        }
+        return call.requestWrite(request.withSeq(required.seq()), DocumentResponse.Frozen.class)
+                .exceptionally(failure -> {
+                    RefusalException refusal = HttpApi.toRefusal(failure);
+                    throw refusal.getCode() == ErrorCode.SEQ_MISMATCH ? EntityTag.createMismatch() : refusal;
+                });
     }
 
     private static DocumentRequest.Freeze parseFreeze(String user, String authorName, ByteChunks body) {

@@ -31,6 +31,10 @@ final class RevocationRoutes {
         Grant grant = call.getGrant();
         String requester = grant.scope().equals(Grant.ALL_DOCUMENTS) ? StoredRevocation.OPERATOR : grant.user();
         return call.parseBody(RevocationRoutes::parseUser)
+                .thenApply(user -> {
+                    call.addAuditParameter("revokedUser", user);
+                    return user;
+                })
                 .thenCompose(user -> call.requestOwner(
                         new DocumentRequest.Revoke(
                                 new Revocation(user, call.getDocumentId(), call.getStartMillis()),

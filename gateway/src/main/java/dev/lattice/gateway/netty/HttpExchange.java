@@ -117,7 +117,9 @@ final class HttpExchange {
         if (allowedOrigin != null && head.method().equals(HttpMethod.OPTIONS)) {
             respond(ApiResponse.createText(204, "")
                     .withHeader("Access-Control-Allow-Methods", String.join(", ", HttpApi.findMethods(path)))
-                    .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key")
+                    .withHeader(
+                            "Access-Control-Allow-Headers",
+                            "Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match")
                     .withHeader("Access-Control-Max-Age", "600"));
         } else if (streamDocumentId.isPresent()) {
             openStream(streamDocumentId.get());
@@ -134,9 +136,15 @@ final class HttpExchange {
                     query,
                     head.headers().get(HttpHeaderNames.AUTHORIZATION),
                     head.headers().get("Idempotency-Key"),
-                    head.headers().get(HttpHeaderNames.CONTENT_TYPE));
+                    head.headers().get(HttpHeaderNames.CONTENT_TYPE),
+                    joinHeaders(HttpHeaderNames.IF_MATCH),
+                    joinHeaders(HttpHeaderNames.IF_NONE_MATCH));
             worker.api().admitRequest(request, this::acceptBody, this::refuse);
         }
+    }
+
+    private @Nullable String joinHeaders(CharSequence name) {
+        return head.headers().contains(name) ? String.join(",", head.headers().getAll(name)) : null;
     }
 
     private void openStream(String documentId) {
@@ -274,7 +282,7 @@ final class HttpExchange {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigin)
                     .set(
                             HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
-                            "Retry-After, Lattice-Generation, Lattice-Resume-Token")
+                            "Retry-After, ETag, Lattice-Generation, Lattice-Resume-Token")
                     .set(HttpHeaderNames.VARY, "Origin");
         }
         headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.gateway.auth.AuditLog;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.Role;
@@ -22,6 +23,7 @@ import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.budget.Job;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -298,6 +300,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         state = State.OPEN;
+        auditOpen(getGrant(), "ok");
         context.wheel().schedule(this, access.getExpiryNanos());
         ClientMessage.Open request = Objects.requireNonNull(openRequest);
         featureLevel =
@@ -448,11 +451,21 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         hub.admit(() -> context.authenticator().authenticate(open.token(), this::joinDocument, this::fail));
     }
 
+    private void auditOpen(Grant grant, String outcome) {
+        String action = Objects.requireNonNull(openRequest).generation() == 0 ? "open" : "resume";
+        AuditLog.writeRecord(context.authenticator().getTimeMillis(), action, grant, documentId, outcome, Map.of());
+    }
+
     private void joinDocument(Grant newGrant) {
         if (state != State.OPENING) {
             return;
         }
-        access.adoptGrant(newGrant);
+        try {
+            access.adoptGrant(newGrant);
+        } catch (RefusalException refusal) {
+            auditOpen(newGrant, refusal.getCode().getWireName());
+            throw refusal;
+        }
         UserQuotas.Quota userQuota = context.quotas().getQuota(newGrant.user());
         userQuota.addConnection();
         quota = userQuota;

@@ -51,6 +51,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.hasRemaining() ? fields.readVarint() : 0);
             case ReadPlacement.TYPE -> new ReadPlacement();
             case Catalog.TYPE -> new Catalog(CatalogRequest.readFrom(fields));
+            case SetHold.TYPE -> new SetHold(fields.readString(), fields.readBoolean());
+            case ReadHold.TYPE -> new ReadHold();
             case FindVersion.TYPE -> new FindVersion(fields.readVarint());
             case ListVersions.TYPE ->
                 new ListVersions(
@@ -77,7 +79,9 @@ public sealed interface DocumentRequest extends TypedMessage {
                 fields.hasRemaining() ? new Delete(fields.readString(), fields.readVarint()) : new Delete();
             case Revoke.TYPE ->
                 new Revoke(Revocation.readFrom(fields), fields.readString(), fields.readList(ByteReader::readInt64));
-            case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
+            case IfGeneration.TYPE ->
+                new IfGeneration(
+                        fields.readVarint(), fields.readBytes(), fields.hasRemaining() ? fields.readVarint() : 0);
             case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
             case ListComments.TYPE -> new ListComments(fields.readString());
             case ChangeComments.TYPE ->
@@ -268,6 +272,34 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
+    /** Places or lifts the legal hold. Answered by {@code Hold}. */
+    record SetHold(String user, boolean isActive) implements DocumentRequest {
+        public static final int TYPE = 81;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(user).writeBoolean(isActive);
+        }
+    }
+
+    /** Answered by {@code Hold}. */
+    record ReadHold() implements DocumentRequest {
+        public static final int TYPE = 82;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
     /** Answered by {@code Placement}. */
     record ReadPlacement() implements DocumentRequest {
         public static final int TYPE = 5;
@@ -404,6 +436,10 @@ public sealed interface DocumentRequest extends TypedMessage {
             this(user, seq, refusesConflicts, authorName, List.of());
         }
 
+        public Freeze withSeq(long newSeq) {
+            return new Freeze(user, newSeq, refusesConflicts, authorName, acceptedConflictIds);
+        }
+
         @Override
         public int getType() {
             return TYPE;
@@ -478,9 +514,17 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Answered like the encoded {@code request} if the document has {@code generation}, else by {@code GENERATION_MISMATCH}. */
-    record IfGeneration(long generation, byte[] request) implements DocumentRequest {
+    /**
+     * Answered like the encoded {@code request} if the document has {@code generation}, else by {@code GENERATION_MISMATCH}.
+     *
+     * @param requiredSeq unless 0, an edit or a deletion of another version is answered by {@code PRECONDITION_FAILED}
+     */
+    record IfGeneration(long generation, byte[] request, long requiredSeq) implements DocumentRequest {
         public static final int TYPE = 7;
+
+        public IfGeneration(long generation, byte[] request) {
+            this(generation, request, 0);
+        }
 
         @Override
         public int getType() {
@@ -489,7 +533,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(generation).writeBytes(request);
+            writer.writeVarint(generation).writeBytes(request).writeVarint(requiredSeq);
         }
     }
 

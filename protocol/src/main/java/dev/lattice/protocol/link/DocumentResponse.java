@@ -4,6 +4,7 @@ import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -68,6 +69,7 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readString(),
                         fields.readList(ByteReader::readString));
             case Catalog.TYPE -> new Catalog(CatalogResponse.readFrom(fields));
+            case Hold.TYPE -> new Hold(LegalHold.readFrom(fields));
             case Authors.TYPE -> new Authors(fields.readList(Author::readFrom));
             case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
             case Redline.TYPE -> new Redline(fields.readVarint(), ByteChunks.wrap(fields.readBytes()));
@@ -198,6 +200,21 @@ public sealed interface DocumentResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             response.writeTo(writer);
+        }
+    }
+
+    /** The durable state of the legal hold. */
+    record Hold(LegalHold hold) implements DocumentResponse {
+        public static final int TYPE = 81;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            hold.writeTo(writer);
         }
     }
 

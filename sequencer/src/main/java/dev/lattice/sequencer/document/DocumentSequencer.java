@@ -282,6 +282,8 @@ final class DocumentSequencer {
             reportRejection(submission, record, record.rejection(), false);
         } else if (clientSeq > record.lastClientSeq() + 1) {
             refuseEdit(submission, Submission.Refusal.CLIENT_SEQ_GAP);
+        } else if (!submission.canFollow(log.getAssignedSeq())) {
+            refuseEdit(submission, Submission.Refusal.CHANGED_VERSION);
         } else if (!canAppend()) {
             refuseForBacklog(submission);
         } else if (log.isFreezeAppended()) {

@@ -98,6 +98,10 @@ public record Submission(
         return getByteCount() <= Limits.MAX_SMALL_EDIT_BYTES;
     }
 
+    boolean canFollow(long seq) {
+        return pipelined || listener.getRequiredSeq() == 0 || listener.getRequiredSeq() == seq;
+    }
+
     /** Returns whether this edit is the result of a request to restore a version. */
     boolean isRestore() {
         return !pipelined && RestoreClientId.isRestore(client.clientId());
@@ -112,7 +116,9 @@ public record Submission(
         /** {@code baseSeq} is too far behind to transform the edit without delaying others. */
         BASE_TOO_OLD,
         /** The edit restores a version, and another restore follows {@code baseSeq}. Both would insert the same text. */
-        CONCURRENT_RESTORE
+        CONCURRENT_RESTORE,
+        /** The document is not at {@link Listener#getRequiredSeq}. */
+        CHANGED_VERSION
     }
 
     /**
@@ -123,6 +129,11 @@ public record Submission(
         /** Returns the job of the request that carries the edit, or null for a stream's edit. */
         default @Nullable Job findJob() {
             return null;
+        }
+
+        /** Returns the only version that the edit may follow, or 0. */
+        default long getRequiredSeq() {
+            return 0;
         }
 
         /** Returns the display name to log with the edit, or an empty string. */

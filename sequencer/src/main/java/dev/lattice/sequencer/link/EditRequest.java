@@ -33,9 +33,15 @@ final class EditRequest implements Submission.Listener {
     private final long baseSeq;
     private final byte[] delta;
     private final long conflictId;
+    private final long requiredSeq;
 
     private EditRequest(
-            ServiceContext context, DocumentLog document, DocumentRequest.SubmitEdit request, Responder respond) {
+            ServiceContext context,
+            DocumentLog document,
+            DocumentRequest.SubmitEdit request,
+            long requiredSeq,
+            Responder respond) {
+        this.requiredSeq = requiredSeq;
         this.context = context;
         this.document = document;
         this.respond = respond;
@@ -57,13 +63,19 @@ final class EditRequest implements Submission.Listener {
         generationCheck.openDocument(
                 context.shards(),
                 documentId,
-                document -> new EditRequest(context, document, request, respond).submitEdit(),
+                document -> new EditRequest(context, document, request, generationCheck.requiredSeq(), respond)
+                        .submitEdit(),
                 respond::accept);
     }
 
     @Override
     public String getAuthorName() {
         return authorName;
+    }
+
+    @Override
+    public long getRequiredSeq() {
+        return requiredSeq;
     }
 
     @Override
@@ -114,6 +126,10 @@ final class EditRequest implements Submission.Listener {
                         ErrorCode.STALE_BASE_SEQ,
                         "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
 
+            case CHANGED_VERSION ->
+                refuseOnceConfirmed(
+                        ErrorCode.PRECONDITION_FAILED,
+                        Failures.createChangedVersion(requiredSeq).message());
             case CONCURRENT_RESTORE ->
                 refuseOnceConfirmed(
                         ErrorCode.SEQ_MISMATCH,

@@ -15,9 +15,10 @@ import java.util.function.Consumer;
  *
  * @param generation the one that the request names, or 0
  * @param isRequired whether the request changes the document at a version that it names
+ * @param requiredSeq the only version that an edit or a deletion may follow, or 0. Their handlers compare it as they append
  */
-record GenerationCheck(long generation, boolean isRequired) {
-    static GenerationCheck forRequest(DocumentRequest request, long generation) {
+record GenerationCheck(long generation, boolean isRequired, long requiredSeq) {
+    static GenerationCheck forRequest(DocumentRequest request, long generation, long requiredSeq) {
         return new GenerationCheck(
                 generation,
                 request instanceof DocumentRequest.SubmitEdit
@@ -25,7 +26,8 @@ record GenerationCheck(long generation, boolean isRequired) {
                         || request instanceof DocumentRequest.StoreConflict
                         || (request instanceof DocumentRequest.ChangeComments comments
                                 && CommentChange.isAddition(comments.change()))
-                        || request instanceof DocumentRequest.Freeze);
+                        || request instanceof DocumentRequest.Freeze,
+                requiredSeq);
     }
 
     boolean canFail() {

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Gives all attempts of a write one outcome, however late they arrive. They run one at a time, and a permanent refusal is
- * committed before it is reported. Of the successes, only a version's name is logged with
- * its key: repeating any other changes nothing.
+ * committed before it is reported. Of the successes, only a version's name and a legal hold are logged with
+ * their key: repeating any other changes nothing.
  */
 public final class KeyedRequests {
     private final ServedShards shards;

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Names a version of a document, freezes it or deletes it. Each is one log record without a number, and safe to repeat. */
+/** Names a version of a document, freezes, holds or deletes it. Each is one log record without a number, and safe to repeat. */
 record LifecycleRequest(ServiceContext context, DocumentLog document, Responder respond) {
     private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleRequest.class);
     private static final DocumentResponse DELETED = new DocumentResponse.Committed(0);
@@ -32,18 +33,27 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
     }
 
     static void handleDeletion(
-            ServiceContext context, String documentId, DocumentRequest.Delete request, Responder respond) {
-        handleRequest(
-                context,
+            ServiceContext context,
+            String documentId,
+            DocumentRequest.Delete request,
+            GenerationCheck check,
+            Responder respond) {
+        var respondOrRepeat = new Responder(
+                respond.job(),
+                response -> respond.accept(
+                        response instanceof DocumentResponse.Failure failure
+                                        && failure.code() == ErrorCode.DOCUMENT_DELETED
+                                ? DELETED
+                                : response));
+        check.openDocument(
+                context.shards(),
                 documentId,
-                new Responder(
-                        respond.job(),
-                        response -> respond.accept(
-                                response instanceof DocumentResponse.Failure failure
-                                                && failure.code() == ErrorCode.DOCUMENT_DELETED
-                                        ? DELETED
-                                        : response)),
-                lifecycle -> lifecycle.deleteDocument(request));
+                document -> handleRequest(
+                        context,
+                        documentId,
+                        respondOrRepeat,
+                        lifecycle -> lifecycle.deleteDocument(request, check.requiredSeq())),
+                respondOrRepeat::accept);
     }
 
     void nameVersion(DocumentRequest.NameVersion request, @Nullable RequestKey key) {
@@ -94,10 +104,35 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                         : new DocumentResponse.Frozen(document.getCommittedSeq(), stamp.user(), stamp.timeMillis()));
     }
 
-    private void deleteDocument(DocumentRequest.Delete request) {
+    /** Also logs a request that changes nothing, because a late attempt of it could. */
+    void setHold(DocumentRequest.SetHold request, @Nullable RequestKey key) {
+        LegalHold latest = document.getLatestHold();
+        LegalHold hold = latest.isActive() == request.isActive()
+                ? latest
+                : new LegalHold(
+                        latest.revision() + 1,
+                        request.isActive(),
+                        request.user(),
+                        document.getStampClock().getTimeMillis());
+        appendRecord(
+                new LogRecord.Hold(document.getDocumentId(), hold, key),
+                () -> respond.accept(new DocumentResponse.Hold(hold)));
+    }
+
+    void readHold() {
+        respond.accept(new DocumentResponse.Hold(document.getCommittedHead().hold()));
+    }
+
+    private void deleteDocument(DocumentRequest.Delete request, long requiredSeq) {
         Runnable onDeleted = () -> respond.accept(DELETED);
         if (document.isDeletionAppended()) {
             awaitCommit(onDeleted);
+        } else if (document.getLatestHold().isActive()) {
+            awaitCommit(() -> respond.accept(Failures.createPermanent(
+                    ErrorCode.DOCUMENT_HELD,
+                    "Document " + document.getDocumentId() + " is under a legal hold, which must be lifted first")));
+        } else if (requiredSeq != 0 && requiredSeq != document.getAssignedSeq()) {
+            awaitCommit(() -> respond.accept(Failures.createChangedVersion(requiredSeq)));
         } else if (request.frozenSeq() != (document.isFreezeAppended() ? document.getAssignedSeq() : 0)) {
             // A failover may yet lose the freeze.
             awaitCommit(() -> refuseDeletion(request.frozenSeq()));

@@ -61,18 +61,25 @@ public final class RequestSession implements LinkListener {
     private void checkRequest(String documentId, DocumentRequest request, @Nullable RequestKey key, Responder respond) {
         if (request instanceof DocumentRequest.IfGeneration conditional) {
             DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(conditional.request()));
-            checkRequest(documentId, innerRequest, key, conditional.generation(), respond);
+            checkRequest(documentId, innerRequest, key, conditional.generation(), conditional.requiredSeq(), respond);
         } else {
-            checkRequest(documentId, request, key, 0, respond);
+            checkRequest(documentId, request, key, 0, 0, respond);
         }
     }
 
     private void checkRequest(
-            String documentId, DocumentRequest request, @Nullable RequestKey key, long generation, Responder respond) {
-        var check = GenerationCheck.forRequest(request, generation);
+            String documentId,
+            DocumentRequest request,
+            @Nullable RequestKey key,
+            long generation,
+            long requiredSeq,
+            Responder respond) {
+        var check = GenerationCheck.forRequest(request, generation, requiredSeq);
         if (request instanceof DocumentRequest.SubmitEdit submit) {
 
             EditRequest.handleRequest(context, documentId, submit, check, respond);
+        } else if (request instanceof DocumentRequest.Delete delete) {
+            LifecycleRequest.handleDeletion(context, documentId, delete, check, respond);
         } else if (check.canFail()) {
             check.openDocument(
                     context.shards(),
@@ -123,6 +130,10 @@ public final class RequestSession implements LinkListener {
             LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameVersion(name, key));
         } else if (request instanceof DocumentRequest.Freeze freeze) {
             LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.freezeDocument(freeze));
+        } else if (request instanceof DocumentRequest.SetHold hold) {
+            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.setHold(hold, key));
+        } else if (request instanceof DocumentRequest.ReadHold) {
+            LifecycleRequest.handleRequest(context, documentId, respond, LifecycleRequest::readHold);
         } else if (request instanceof DocumentRequest.ReadFreeze) {
             LifecycleRequest.handleRequest(context, documentId, respond, LifecycleRequest::readFreeze);
         } else if (request instanceof DocumentRequest.StoreConflict store) {
@@ -151,8 +162,6 @@ public final class RequestSession implements LinkListener {
                     respond,
                     confirmed -> context.commentWorkers()
                             .changeThreads(confirmed.document(), change, respond.job(), respond));
-        } else if (request instanceof DocumentRequest.Delete delete) {
-            LifecycleRequest.handleDeletion(context, documentId, delete, respond);
         } else if (request instanceof DocumentRequest.Revoke revoke) {
             context.revocations()
                     .storeRevocation(

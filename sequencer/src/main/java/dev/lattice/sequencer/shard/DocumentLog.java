@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.shard;
 
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -72,6 +73,7 @@ public final class DocumentLog {
     private long assignedSeq;
     private boolean freezeAppended;
     private boolean deletionAppended;
+    private LegalHold appendedHold = LegalHold.NONE;
     private long lastAppendedIndex;
     private long lastAppendedCheckSeq;
 
@@ -155,6 +157,11 @@ public final class DocumentLog {
     /** Returns whether the log has a deletion record, committed or not. No record may follow it. */
     public boolean isDeletionAppended() {
         return deletionAppended;
+    }
+
+    /** Returns the legal hold after the log's last record, committed or not. */
+    public LegalHold getLatestHold() {
+        return getCommittedHead().hold().selectLater(appendedHold);
     }
 
     public boolean isDeletionCommitted() {
@@ -259,6 +266,9 @@ public final class DocumentLog {
         }
         if (record instanceof LogRecord.Edit edit && edit.needsCheck()) {
             lastAppendedCheckSeq = edit.seq();
+        }
+        if (record instanceof LogRecord.Hold change) {
+            appendedHold = change.hold();
         }
         restoring |= record instanceof LogRecord.Restoration;
         lastRestorationAppended |= isLastRestoration(record);

@@ -34,6 +34,11 @@ public final class Failures {
         return createPermanent(ErrorCode.DOCUMENT_DELETED, "Document " + documentId + " was deleted");
     }
 
+    public static Failure createChangedVersion(long requiredSeq) {
+        return createPermanent(
+                ErrorCode.PRECONDITION_FAILED, "The document is not at seq=" + requiredSeq + "; read it again");
+    }
+
     public static Failure createExpiredCursor() {
         return createPermanent(
                 ErrorCode.CURSOR_EXPIRED,

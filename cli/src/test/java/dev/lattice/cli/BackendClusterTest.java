@@ -5,21 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.gateway.auth.Role;
+import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster with enough shards that owners cache their IDs, and that a cursor needs its stored part. */
-class CatalogClusterTest {
+/** What docs/backend.md describes, on a cluster with enough shards that owners cache their IDs, and that a cursor needs its stored part. */
+class BackendClusterTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int SHARD_COUNT = 1_024;
 
@@ -114,6 +118,116 @@ class CatalogClusterTest {
         assertThat(listSeqs(token)).containsExactlyEntriesOf(expectedSeqs);
         followFeed(token, cursor, followedSeqs);
         assertThat(followedSeqs).isEqualTo(expectedSeqs);
+    }
+
+    @Test
+    void holdRefusesDeletionAndEveryActionIsAudited() throws Exception {
+        String token = createToken("held:*");
+        cluster.createDocument("held:1", "{\"text\":\"Secret\"}");
+        assertThat(getJson(token, "held:1/hold").toString()).isEqualTo("{\"id\":\"held:1\",\"held\":false}");
+        assertThat(cluster.sendRequestAs(cluster.createEditorToken("eve"), "PUT", "held:1/hold", "")
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(cluster.sendRequestAs(token, "PUT", "held:1/hold", "").body())
+                .contains("\"held\":true,\"user\":\"backend\"");
+        assertThat(cluster.sendRequestAs(token, "DELETE", "held:1", "").body()).contains("409", "document_held");
+        assertThat(cluster.sendRequestAs(token, "GET", "held:1/export?format=text", "")
+                        .body())
+                .isEqualTo("Secret\n");
+        cluster.sendRequestAs(token, "PUT", "held:1/versions/1/name", "{\"name\":\"Secret draft\"}");
+        cluster.sendRequestAs(token, "POST", "held:1/revocations", "{\"user\":\"eve\"}");
+        new TestEditor(cluster.getCluster().getGatewayUrls(), cluster.createEditorToken("alice"), "held:1").close();
+        assertThat(cluster.sendRequestAs(token, "DELETE", "held:1/hold", "").body())
+                .contains("\"held\":false");
+        assertThat(cluster.sendRequestAs(token, "DELETE", "held:1", "").statusCode())
+                .isEqualTo(200);
+
+        List<String> expectedRecords = List.of(
+                "PUT /v1/documents/{id}/hold eve forbidden {}",
+                "PUT /v1/documents/{id}/hold backend ok {}",
+                "DELETE /v1/documents/{id} backend document_held {}",
+                "GET /v1/documents/{id}/export backend ok {\"format\":\"text\"}",
+                "PUT /v1/documents/{id}/versions/{seq}/name backend ok {\"seq\":\"1\"}",
+                "POST /v1/documents/{id}/revocations backend ok {\"revokedUser\":\"eve\"}",
+                "open alice ok {}",
+                "DELETE /v1/documents/{id}/hold backend ok {}",
+                "DELETE /v1/documents/{id} backend ok {}");
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!readAuditRecords("held:1").containsAll(expectedRecords) && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(50);
+        }
+        assertThat(readAuditRecords("held:1")).containsAll(expectedRecords);
+    }
+
+    @Test
+    void conditionalRequestsNameVersionAndGeneration() throws Exception {
+        String token = createToken("tagged");
+        cluster.createDocument("tagged", "");
+        String firstTag = getEntityTag(cluster.sendRequestAs(token, "GET", "tagged", ""));
+        String otherGenerationTag = "\"1-2\"";
+        String edit = "{\"clientId\":\"%s\",\"clientSeq\":1,\"baseSeq\":1,\"delta\":{\"ops\":[{\"insert\":\"x\"}]}}";
+        assertThat(firstTag).isEqualTo("\"" + cluster.readGeneration("tagged") + "-1\"");
+
+        String secondTag = getEntityTag(
+                cluster.sendRequestAs(token, "POST", "tagged/edits", edit.formatted("a"), "If-Match", firstTag));
+        assertThat(getEntityTag(cluster.sendRequestAs(
+                        token, "POST", "tagged/edits", edit.formatted("a"), "If-Match", firstTag)))
+                .isEqualTo(secondTag);
+        assertThat(cluster.sendRequestAs(token, "GET", "tagged", "", "If-None-Match", "W/" + secondTag)
+                        .statusCode())
+                .isEqualTo(304);
+        for (String staleTag : List.of(firstTag, otherGenerationTag, "\"other\"")) {
+            assertThat(getEntityTag(cluster.sendRequestAs(token, "GET", "tagged", "", "If-None-Match", staleTag)))
+                    .isEqualTo(secondTag);
+            for (List<String> request : List.of(
+                    List.of("GET", "tagged", ""),
+                    List.of("GET", "tagged/export", ""),
+                    List.of("POST", "tagged/edits", edit.formatted("b")),
+                    List.of("POST", "tagged/restore", "{\"seq\":1,\"baseSeq\":2}"),
+                    List.of("POST", "tagged/freeze", "{\"latest\":true}"),
+                    List.of("DELETE", "tagged", ""))) {
+                assertThat(cluster.sendRequestAs(
+                                        token, request.get(0), request.get(1), request.get(2), "If-Match", staleTag)
+                                .statusCode())
+                        .as("%s with %s", request, staleTag)
+                        .isEqualTo(412);
+            }
+        }
+        assertThat(cluster.sendRequestAs(token, "PUT", "tagged/hold", "", "If-Match", secondTag)
+                        .statusCode())
+                .isEqualTo(400);
+        assertThat(cluster.readText("tagged")).isEqualTo("x\n");
+        assertThat(cluster.sendRequestAs(token, "POST", "tagged/freeze", "{\"latest\":true}", "If-Match", secondTag)
+                        .statusCode())
+                .isEqualTo(200);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(cluster.sendRequestAs(token, "DELETE", "tagged?frozenSeq=2", "", "If-Match", secondTag)
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    private static String getEntityTag(HttpResponse<String> response) {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return response.headers().firstValue("ETag").orElseThrow();
+    }
+
+    private static List<String> readAuditRecords(String documentId) throws IOException {
+        List<String> records = new ArrayList<>();
+        for (String gatewayId : List.of("gateway-1", "gateway-2")) {
+            for (String line : Files.readAllLines(directory.resolve(gatewayId + ".log"))) {
+                if (line.contains("\"document\":\"" + documentId + "\"") && line.endsWith("}}")) {
+                    JsonNode record = JSON.readTree(line);
+                    records.add(String.join(
+                            " ",
+                            record.get("action").asText(),
+                            record.get("user").asText(),
+                            record.get("outcome").asText(),
+                            record.get("parameters").toString()));
+                }
+            }
+        }
+        return records;
     }
 
     private static Map<String, Long> listSeqs(String token) throws Exception {
