@@ -97,9 +97,8 @@ class ArchiverTest {
     void everyTimeHasTheLatestLegalHolds(boolean isLogExpired) throws Exception {
         var hold = new LegalHold(1, true, "counsel", cluster.millis());
         List.of("a", "b").forEach(documentId -> cluster.appendRecord(new LogRecord.Hold(documentId, hold, null)));
-        fixture.runRounds(archiver, 2);
-        long targetMillis = cluster.millis();
         fixture.runRounds(archiver, 1);
+        long targetMillis = cluster.millis();
         cluster.typeText("later", "x");
         cluster.appendRecord(new LogRecord.Hold("b", new LegalHold(2, false, "judge", cluster.millis()), null));
         List.of("c", "later").forEach(documentId -> cluster.appendRecord(new LogRecord.Hold(documentId, hold, null)));

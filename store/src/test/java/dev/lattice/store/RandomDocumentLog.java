@@ -8,6 +8,7 @@ import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.ReadableVersions;
@@ -174,7 +175,13 @@ final class RandomDocumentLog {
             case 5 -> new LogRecord.UploadExpiry(documentId);
             case 6 -> createRefusal();
             case 7 -> new LogRecord.VersionName(documentId, versionSeq, "Keyed", new RequestKey(0, random.nextLong()));
-            case 8 -> new LogRecord.NonceReset(documentId);
+            case 8 ->
+                id == 1
+                        ? new LogRecord.Hold(
+                                documentId,
+                                new LegalHold(versionSeq, seq % 2 == 0, "counsel", 1),
+                                new RequestKey(1, seq))
+                        : new LogRecord.NonceReset(documentId);
             case 10 ->
                 id == 1
                         ? new LogRecord.ReadAccess(documentId, seq + 1, "user", versionSeq)

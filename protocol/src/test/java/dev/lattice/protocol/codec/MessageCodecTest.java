@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.link.CatalogRequest;
+import dev.lattice.protocol.link.CatalogResponse;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
@@ -40,6 +42,8 @@ class MessageCodecTest {
                         createSamples(ServerMessage.class, ServerMessage::readFrom),
                         createSamples(GatewayMessage.class, GatewayMessage::readFrom),
                         createSamples(OwnerMessage.class, OwnerMessage::readFrom),
+                        createSamples(CatalogRequest.class, CatalogRequest::readFrom),
+                        createSamples(CatalogResponse.class, CatalogResponse::readFrom),
                         createSamples(DocumentRequest.class, DocumentRequest::readFrom),
                         createSamples(DocumentResponse.class, DocumentResponse::readFrom))
                 .flatMap(Function.identity());
@@ -120,11 +124,16 @@ class MessageCodecTest {
                 throw new IllegalStateException(exception);
             }
         }
+        if (valueClass.isInterface()) {
+            return createValue(valueClass.getPermittedSubclasses()[0], fieldNumber);
+        }
         if (valueClass.isEnum()) {
             return valueClass.getEnumConstants()[fieldNumber % valueClass.getEnumConstants().length];
         }
         return Objects.requireNonNull(Map.<Class<?>, Object>of(
                         int.class,
+                        1000 * fieldNumber,
+                        Integer.class,
                         1000 * fieldNumber,
                         long.class,
                         (long) fieldNumber << 40,
