@@ -48,8 +48,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     /** Creates threads whose callbacks run on this loop, and which end when it closes. */
     public BackgroundExecutor createExecutor(String threadName, int threadCount) {
+        return createExecutor(threadName, threadCount, Thread.NORM_PRIORITY);
+    }
+
+    /** {@code threadPriority} takes effect only with the JVM options of {@code conf/sequencer-dedicated.jvm}. */
+    public BackgroundExecutor createExecutor(String threadName, int threadCount, int threadPriority) {
         ExecutorService threadPool =
-                Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(threadName, true));
+                Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(threadName, true, threadPriority));
         threadPools.add(threadPool);
         return new BackgroundExecutor() {
             @Override
