@@ -75,7 +75,7 @@ That run's growing file descriptors did: [probes left their sockets open](bugs/p
 
 It was 25 to 50 ms at any distance. It is now 25 ms plus two of the link's shortest round trips, since a write to the coordinators takes that long too, and counts at most 25 ms as distance.
 By itself that raised the longest waits behind a link with 5% loss from under 180 ms to 230, so a degraded replica is not waited for at all. Ten writes in a row for one replica open a delegation.
-Whether this ends the 9 writes a second of healthy sequencers at the peak was not measured.
+On real machines that did not end the writes of healthy sequencers, and [the wait is shorter again](noisy-hosts.md).
 
 ## A lost site
 

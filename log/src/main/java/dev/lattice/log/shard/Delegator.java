@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Except while CLOSED, every partial commit needs the whole in-sync set, also one that the coordinators witness.
  */
 final class Delegator {
-    /** A member for which the coordinators witness this many commits in quick succession is left out. */
+    /** A member for which the coordinators witness this many consecutive commits in quick succession is left out. */
     private static final int MAX_PUBLICATION_COUNT = 10;
 
     private enum Phase {
@@ -111,6 +111,11 @@ final class Delegator {
         publicationCount = member == lateMember && hasRecentPartialCommit() ? publicationCount + 1 : 1;
         lateMember = member;
         partialCommitNanos = services.getNanos();
+    }
+
+    /** Records a commit that needed no witness. A member that only stalls now and then stays in the in-sync set. */
+    void resetPublicationCount() {
+        publicationCount = 0;
     }
 
     /** Opens or closes the delegation if that is due, and returns whether a later review is needed. */

@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
  * rounds follow the same rule.
  */
 final class PartialCommits {
-    /** A follower that is less late than this, plus two of its round trips, needs no witness. */
+    /** A follower that is less late than this, plus twice the round trip by which it exceeds the quorum's, needs no witness. */
     private static final long FOLLOWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** A longer round trip is a fault of the link, and not distance. */
@@ -87,6 +87,9 @@ final class PartialCommits {
         if (index < quorumIndex && (!waiting || index > admittedIndex)) {
             progressNanos = services.getNanos();
         }
+        if (index > Math.max(admittedIndex, witnessedIndex)) {
+            delegator.resetPublicationCount();
+        }
         admittedIndex = index;
         waiting = index < quorumIndex;
         if (waiting) {
@@ -147,7 +150,8 @@ final class PartialCommits {
         for (int index = 0; index < members.size(); index++) {
             roundTripNanos = Math.max(roundTripNanos, members.get(index).getMinRoundTripNanos());
         }
-        long timeoutNanos = FOLLOWER_TIMEOUT_NANOS + 2 * Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS);
+        long extraNanos = roundTripNanos - Quorum.getMajorityValue(members, Voter::getMinRoundTripNanos);
+        long timeoutNanos = FOLLOWER_TIMEOUT_NANOS + 2 * Math.min(extraNanos, MAX_ROUND_TRIP_NANOS);
         services.context().getLoop().schedule(timeoutNanos, () -> {
             timerPending = false;
             overdueIndex = quorumIndex;
