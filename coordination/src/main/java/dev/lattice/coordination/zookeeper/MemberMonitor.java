@@ -3,6 +3,7 @@ package dev.lattice.coordination.zookeeper;
 import dev.lattice.runtime.health.LatencyMeter;
 import dev.lattice.runtime.health.OutlierDetector;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,8 +68,34 @@ final class MemberMonitor {
         return slowMembers;
     }
 
-    /** Returns whether a serving majority agrees on the slow members, which include this one and none of that majority. */
     synchronized boolean isDegraded() {
+        return isSlowForMajority() || isAtEndOfSlowLink();
+    }
+
+    /**
+     * Returns whether this member and another find each other slow, while a third has no slow link. Both ends then leave
+     * the clients and the leadership to that one, since no client's write should cross the link.
+     */
+    private boolean isAtEndOfSlowLink() {
+        Map<MemberAddress, List<MemberAddress>> slowMembersByMember = new HashMap<>();
+        probes.forEach((member, probe) -> {
+            if (probe.report != null && probe.report.state().isServing()) {
+                slowMembersByMember.put(member, probe.report.slowMembers());
+            }
+        });
+        Set<MemberAddress> reportedMembers = new HashSet<>(slowMembers);
+        slowMembersByMember.values().forEach(reportedMembers::addAll);
+        return slowMembers.stream()
+                        .anyMatch(member -> !member.equals(self)
+                                && slowMembersByMember
+                                        .getOrDefault(member, List.of())
+                                        .contains(self))
+                && slowMembersByMember.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().isEmpty() && !reportedMembers.contains(entry.getKey()));
+    }
+
+    /** Returns whether a serving majority agrees on the slow members, which include this one and none of that majority. */
+    private boolean isSlowForMajority() {
         Map<Set<MemberAddress>, Integer> voteCounts = new HashMap<>();
         probes.forEach((member, probe) -> {
             MemberReport report = probe.report;

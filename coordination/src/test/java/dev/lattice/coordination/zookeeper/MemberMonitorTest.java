@@ -40,10 +40,17 @@ class MemberMonitorTest {
     }
 
     @Test
-    void neitherOneSlowLinkNorOverloadDegradesMember() {
-        getLatencyMillis = (source, target) -> source + target == 1 ? 900 : 1;
-        assertThat(findDegradedAfter(20)).isEmpty();
+    void bothEndsOfSlowLinkAreDegradedWhileThirdMemberServes() {
+        getLatencyMillis = (source, target) -> source + target == 1 ? 300 : 1;
+        assertThat(findDegradedAfter(5)).containsExactly(0, 1);
+        assertThat(findDegradedAfter(60)).containsExactly(0, 1);
 
+        stoppedIndex = 2;
+        assertThat(findDegradedAfter(2)).isEmpty();
+    }
+
+    @Test
+    void overloadDegradesNoMember() {
         getLatencyMillis = (source, target) -> source == target ? 1 : 900;
         assertThat(findDegradedAfter(20)).isEmpty();
     }
