@@ -114,9 +114,12 @@ final class OwnerPlanner {
     }
 
     private void balanceCounts() {
-        while (true) {
-            Optional<Handover> handover = findHandovers(shard -> !loads.isHot(shard) && !loads.isCoolingDown(shard))
+        List<Handover> handovers = findHandovers(shard -> !loads.isHot(shard) && !loads.isCoolingDown(shard))
+                .toList();
+        while (remainingHandovers > 0) {
+            Optional<Handover> handover = handovers.stream()
                     .filter(candidate -> getCountDifference(candidate) > 1)
+                    .filter(candidate -> getOwner(candidate.shard()).equals(candidate.source()))
                     .filter(candidate -> !awaitingNode
                             || getShardCount(candidate.destination())
                                     < AWAITING_NODE_RATIO * getShardCount(candidate.source()))

@@ -4,11 +4,13 @@ import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -38,7 +40,10 @@ final class ZooKeeperSession {
     /** The client gives up on a silent member after two thirds of this. */
     static final int TIMEOUT_MILLIS = 4_000;
 
-    private static final int RECORDS_PER_READ = 64;
+    private static final int RECORDS_PER_READ = RequestBatcher.MAX_BATCH_SIZE;
+
+    /** A batch of such records fits in one transaction, whose limit is 1 MB. */
+    private static final int MAX_BATCHED_RECORD_BYTES = 1 << 10;
 
     /** Fits a batch of records of ZooKeeper's maximum size, 1 MB, which by default is also the limit of a response. */
     static final int MAX_RESPONSE_BYTES = (RECORDS_PER_READ + 1) << 20;
@@ -51,7 +56,15 @@ final class ZooKeeperSession {
     /** By path. The next write of such a record needs no read, which would add a round trip to each witnessed commit. */
     private final Map<String, Versioned<byte[]>> writtenRecords = new ConcurrentHashMap<>();
 
+    private final RequestBatcher<String, Optional<Versioned<byte[]>>> reads = new RequestBatcher<>(this::readPaths);
+    private final RequestBatcher<Write, Outcome> writes = new RequestBatcher<>(this::writeRecords);
     private final ZooKeeper client;
+
+    private record Write(String path, Versioned<byte[]> record) {
+        int getExpectedVersion() {
+            return record.version() - 1;
+        }
+    }
 
     ZooKeeperSession(MemberAddress member, ZKClientConfig config) throws IOException {
         this.member = member;
@@ -80,7 +93,10 @@ final class ZooKeeperSession {
      * ZooKeeper's {@code sync} does not guarantee that, because a deposed leader answers it without a quorum.
      */
     CompletableFuture<?> writeBarrier() {
-        return runMulti(List.of(Op.check("/", -1)));
+        var future = new CompletableFuture<Boolean>();
+        client.multi(
+                List.of(Op.check("/", -1)), (code, path, context, results) -> completeFuture(future, code, true), null);
+        return future;
     }
 
     CompletableFuture<Map<String, Versioned<byte[]>>> readRecords(String table) {
@@ -101,38 +117,48 @@ final class ZooKeeperSession {
 
     /** The result is empty if the record does not exist. */
     CompletableFuture<Map<String, Versioned<byte[]>>> readRecord(String table, String key) {
-        var record = new CompletableFuture<Map<String, Versioned<byte[]>>>();
-        client.getData(
-                getPath(table, key),
-                false,
-                (code, path, context, data, stat) -> {
-                    if (code == Code.OK.intValue()) {
-                        record.complete(Map.of(key, new Versioned<>(data, stat.getVersion())));
-                    } else {
-                        completeFuture(record, code == Code.NONODE.intValue() ? Code.OK.intValue() : code, Map.of());
-                    }
-                },
-                null);
-        return record;
+        return reads.submitRequest(getPath(table, key))
+                .thenApply(record -> record.map(stored -> Map.of(key, stored)).orElse(Map.of()));
     }
 
     private CompletableFuture<Map<String, Versioned<byte[]>>> readRecords(String table, List<String> keys) {
         Map<String, Versioned<byte[]>> records = new ConcurrentSkipListMap<>();
-        var reads = new ArrayList<CompletableFuture<?>>();
+        var batchReads = new ArrayList<CompletableFuture<?>>();
         for (int startIndex = 0; startIndex < keys.size(); startIndex += RECORDS_PER_READ) {
             List<String> batch = keys.subList(startIndex, Math.min(keys.size(), startIndex + RECORDS_PER_READ));
-            List<Op> operations =
-                    batch.stream().map(key -> Op.getData(getPath(table, key))).toList();
-            reads.add(runMulti(operations).thenAccept(results -> {
-                for (int index = 0; index < batch.size(); index++) {
-                    var result = (OpResult.GetDataResult) results.get(index);
-                    records.put(
-                            batch.get(index),
-                            new Versioned<>(result.getData(), result.getStat().getVersion()));
-                }
-            }));
+            batchReads.add(readPaths(
+                            batch.stream().map(key -> getPath(table, key)).toList())
+                    .thenAccept(results -> {
+                        for (int index = 0; index < batch.size(); index++) {
+                            records.put(batch.get(index), results.get(index).orElseThrow());
+                        }
+                    }));
         }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)).thenApply(unused -> records);
+        return CompletableFuture.allOf(batchReads.toArray(CompletableFuture[]::new))
+                .thenApply(unused -> records);
+    }
+
+    private CompletableFuture<List<Optional<Versioned<byte[]>>>> readPaths(List<String> paths) {
+        var future = new CompletableFuture<List<OpResult>>();
+        client.multi(
+                paths.stream().map(Op::getData).toList(),
+                // Each read has its own result, and the code is that of the first failure.
+                (code, path, context, results) ->
+                        completeFuture(future, results == null ? code : Code.OK.intValue(), results),
+                null);
+        return future.thenApply(
+                results -> results.stream().map(ZooKeeperSession::convertResult).toList());
+    }
+
+    private static Optional<Versioned<byte[]>> convertResult(OpResult result) {
+        if (result instanceof OpResult.GetDataResult read) {
+            return Optional.of(new Versioned<>(read.getData(), read.getStat().getVersion()));
+        }
+        Code code = Code.get(((OpResult.ErrorResult) result).getErr());
+        if (code != Code.NONODE) {
+            throw new CompletionException(KeeperException.create(code));
+        }
+        return Optional.empty();
     }
 
     /** Writes {@code value} if the record exists and {@code isExpected}. The write names the version that this session saw. */
@@ -208,10 +234,43 @@ final class ZooKeeperSession {
     }
 
     private CompletableFuture<Outcome> writeVersion(String nodePath, int expectedVersion, byte[] value) {
+        var write = new Write(nodePath, new Versioned<>(value, expectedVersion + 1));
+        return rememberWrite(
+                nodePath,
+                write.record(),
+                value.length <= MAX_BATCHED_RECORD_BYTES ? writes.submitRequest(write) : writeRecord(write));
+    }
+
+    /** A transaction applies all of its writes or none, so after a conflict each write is sent by itself. */
+    private CompletableFuture<List<Outcome>> writeRecords(List<Write> batch) {
+        var batchOutcome = new CompletableFuture<Outcome>();
+        client.multi(
+                batch.stream()
+                        .map(write -> Op.setData(write.path(), write.record().value(), write.getExpectedVersion()))
+                        .toList(),
+                (code, path, context, results) -> completeWrite(batchOutcome, code),
+                null);
+        return batchOutcome.thenCompose(outcome -> {
+            if (outcome == Outcome.APPLIED || batch.size() == 1) {
+                return CompletableFuture.completedFuture(Collections.nCopies(batch.size(), outcome));
+            }
+            List<CompletableFuture<Outcome>> outcomes =
+                    batch.stream().map(this::writeRecord).toList();
+            return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
+                    .thenApply(unused ->
+                            outcomes.stream().map(CompletableFuture::join).toList());
+        });
+    }
+
+    private CompletableFuture<Outcome> writeRecord(Write write) {
         var outcome = new CompletableFuture<Outcome>();
         client.setData(
-                nodePath, value, expectedVersion, (code, path, context, stat) -> completeWrite(outcome, code), null);
-        return rememberWrite(nodePath, new Versioned<>(value, expectedVersion + 1), outcome);
+                write.path(),
+                write.record().value(),
+                write.getExpectedVersion(),
+                (code, path, context, stat) -> completeWrite(outcome, code),
+                null);
+        return outcome;
     }
 
     private CompletableFuture<Outcome> rememberWrite(
@@ -231,12 +290,6 @@ final class ZooKeeperSession {
                 CreateMode.PERSISTENT,
                 (code, path, context, name) -> completeWrite(outcome, code),
                 null);
-    }
-
-    private CompletableFuture<List<OpResult>> runMulti(List<Op> operations) {
-        var future = new CompletableFuture<List<OpResult>>();
-        client.multi(operations, (code, path, context, results) -> completeFuture(future, code, results), null);
-        return future;
     }
 
     private static void completeWrite(CompletableFuture<Outcome> outcome, int code) {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.client.StaticHostProvider;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,42 @@ class ZooKeeperMetadataStoreTest {
             assertThat(store.readTable(SHARDS)).contains(Map.of("0", new Versioned<>(createRecord(4), 1)));
             assertThatThrownBy(() -> store.compareAndSet(SHARDS, "a/b", null, createRecord(1)))
                     .hasMessageContaining("key='a/b'");
+        }
+    }
+
+    /** Two writes compete for each existing record, so batches have conflicts, and the reads of absent records. */
+    @Test
+    void eachOfManySimultaneousWritesHasItsOwnOutcome() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
+            BlockingMetadataStore store = ensemble.openStore();
+            List<String> keys =
+                    IntStream.range(0, 200).mapToObj(Integer::toString).toList();
+            List<String> existingKeys = keys.subList(0, 150);
+            existingKeys.forEach(key -> store.compareAndSet(SHARDS, key, null, createRecord(0)));
+            Map<String, List<Integer>> appliedEpochs = new ConcurrentHashMap<>();
+            List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+
+            store.loop()
+                    .execute(() -> keys.forEach(key -> {
+                        for (int epoch : List.of(1, 2)) {
+                            store.store().compareAndSet(SHARDS, key, createRecord(0), createRecord(epoch), outcome -> {
+                                if (outcome == Outcome.APPLIED) {
+                                    appliedEpochs
+                                            .computeIfAbsent(key, unused -> new CopyOnWriteArrayList<>())
+                                            .add(epoch);
+                                }
+                                outcomes.add(outcome);
+                            });
+                        }
+                    }));
+            TestEnsemble.waitUntil(() -> outcomes.size() == 2 * keys.size(), "every write has an outcome");
+
+            assertThat(outcomes).doesNotContain(Outcome.UNKNOWN);
+            assertThat(appliedEpochs).containsOnlyKeys(existingKeys);
+            assertThat(store.readTable(SHARDS).orElseThrow())
+                    .containsOnlyKeys(existingKeys)
+                    .allSatisfy((key, record) -> assertThat(appliedEpochs.get(key))
+                            .containsExactly((int) record.value().epoch()));
         }
     }
 

@@ -58,12 +58,13 @@ final class Claim {
     }
 
     /** Starts a pre-vote if one is due. Called at every review while the shard is claimable. */
-    void pursueLease() {
+    void pursueLease(boolean isIdle) {
         if (!canClaim()) {
             return;
         }
         if (nextAttemptNanos == NOT_SCHEDULED) {
-            nextAttemptNanos = services.getNanos() + chooseInitialDelayNanos();
+            long queueNanos = isIdle ? services.scheduler().reserveIdleClaim() * getTickNanos() : 0;
+            nextAttemptNanos = services.getNanos() + queueNanos + chooseInitialDelayNanos();
         }
         if (services.getNanos() < nextAttemptNanos || isAwaitingFirstOwner()) {
             return;

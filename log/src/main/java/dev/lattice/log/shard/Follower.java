@@ -1,5 +1,6 @@
 package dev.lattice.log.shard;
 
+import dev.lattice.log.LogEntry;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.ReplicaSummary;
@@ -7,14 +8,19 @@ import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's side of the protocol: answers the requests of owners and claimants. */
 final class Follower {
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final ShardServices services;
     private final Replica replica;
     private final int shard;
     private @Nullable Runnable refusedPreVote;
+    private long idleFromNanos = Long.MIN_VALUE;
     private boolean catchingUp;
 
     Follower(ShardServices services, Replica replica) {
@@ -27,6 +33,11 @@ final class Follower {
     /** Returns whether the replica has yet to reach its owner's commit index, after a start or an order to catch up. */
     boolean isCatchingUp() {
         return catchingUp;
+    }
+
+    /** Returns whether no owner has recently sent an entry other than the start of an epoch. */
+    boolean isIdle() {
+        return services.getNanos() >= idleFromNanos;
     }
 
     void markCaughtUp() {
@@ -92,6 +103,10 @@ final class Follower {
                 || replica.mergeEntries(append.batch()) != Replica.MergeResult.MERGED) {
             link.sendResponse(new PeerResponse.ProbeRequired(shard, append.epoch()));
             return;
+        }
+        List<LogEntry> entries = append.batch().entries();
+        if (!entries.isEmpty() && entries.get(entries.size() - 1).payload().length > 0) {
+            idleFromNanos = services.getNanos() + IDLE_TIMEOUT_NANOS;
         }
         long matchIndex = append.batch().getLastIndex();
         replica.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));

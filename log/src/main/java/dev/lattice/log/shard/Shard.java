@@ -110,7 +110,7 @@ final class Shard {
             return !services.leases().isRenewed(shard);
         }
         follower.handleLeaseExpiry();
-        claim.pursueLease();
+        claim.pursueLease(follower.isIdle());
         return true;
     }
 

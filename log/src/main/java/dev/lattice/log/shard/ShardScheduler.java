@@ -12,6 +12,9 @@ final class ShardScheduler {
     /** Planned changes are spread over ticks, because each one makes the new owner load documents. */
     private static final int MAX_PLANNED_CHANGES_PER_TICK = 16;
 
+    /** Thousands of simultaneous claims would all take as long as the last. See journal/many-shard-failover.md. */
+    private static final int MAX_IDLE_CLAIMS_PER_TICK = 256;
+
     private final EventLoop loop;
     private final GroupCommit groupCommit;
     private final int shardCount;
@@ -20,6 +23,7 @@ final class ShardScheduler {
     private final BitSet dirtyShards = new BitSet();
     private @Nullable ShutdownPace shutdownPace;
     private int plannedChangeCount;
+    private int idleClaimCount;
     private boolean reviewScheduled;
 
     /** Creates a scheduler. {@code reviewShard} returns whether the shard needs another review at the next tick. */
@@ -60,6 +64,11 @@ final class ShardScheduler {
         return plannedChangeCount++ < MAX_PLANNED_CHANGES_PER_TICK;
     }
 
+    /** Queues the claim of a shard that nobody edits, and returns the number of ticks that it must wait. */
+    int reserveIdleClaim() {
+        return idleClaimCount++ / MAX_IDLE_CLAIMS_PER_TICK;
+    }
+
     void beginShutdown(ShutdownPace pace) {
         shutdownPace = pace;
     }
@@ -71,6 +80,7 @@ final class ShardScheduler {
 
     void handleTick() {
         plannedChangeCount = 0;
+        idleClaimCount = Math.max(0, idleClaimCount - MAX_IDLE_CLAIMS_PER_TICK);
         if (shutdownPace != null) {
             shutdownPace.handleTick();
         }
