@@ -148,6 +148,7 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 2201364, 3005464 | A restore or a choice joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
 | 2107736 | An undo ended at an unseen newline, and the text after that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
 | 3201005, 3302684 | A paste, or the undo of an earlier step, brought back text that a choice had deleted, and counted as having seen as much as that choice | Only the undo of the choice itself does |
+| 4204021 | An undo brought a fault back as a new one, so the restore of a version that had it ended it | It keeps its first version |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |
 
 In these, the oracle asked for more than the guarantee:

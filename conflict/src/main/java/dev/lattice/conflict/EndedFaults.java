@@ -75,8 +75,7 @@ final class EndedFaults {
             }
         });
         if (restored.values().stream().anyMatch(ended -> ended.faults() != Dispute.NO_FAULT)) {
-            restored.forEach(
-                    (run, ended) -> disputes.addDispute(run, ended.faults(), ended.isSeparator(), ended.parties()));
+            restored.forEach(disputes::restoreDispute);
         }
     }
 
