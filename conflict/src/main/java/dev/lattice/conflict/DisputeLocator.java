@@ -56,7 +56,7 @@ final class DisputeLocator {
     private long countPresentCharacters() {
         var ids = new IdList.Builder();
         long[] length = {0};
-        disputes.runs.visitUnordered((startId, endId, dispute) -> ids.addRun(startId, endId));
+        disputes.runs.visitAll((startId, endId, dispute) -> ids.addRun(startId, endId));
         window.removals.visitRuns(
                 ids.build(),
                 (startId, endId, removal) -> length[0] += removal == null || !removal.isAbsent() ? endId - startId : 0);

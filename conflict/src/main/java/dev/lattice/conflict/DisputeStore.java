@@ -302,7 +302,7 @@ final class DisputeStore {
     /** Adds the runs of {@code kind}, apart from the present open ones. */
     private void addRuns(Kind kind, List<Run> runs) {
         IdMap<Dispute> map = getRuns(kind);
-        map.visitUnordered((runStartId, runEndId, dispute) -> window.removals.visitRuns(
+        map.visitAll((runStartId, runEndId, dispute) -> window.removals.visitRuns(
                 IdList.fromRun(runStartId, (int) (runEndId - runStartId)), (startId, endId, removal) -> {
                     if (dispute != null && removal != null && removal.isAbsent()) {
                         runs.add(new Run(

@@ -1,9 +1,7 @@
 package dev.lattice.conflict;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A map from character IDs to values, held as runs. */
@@ -19,27 +17,22 @@ final class IdMap<V> {
         V updateRun(long startId, long endId, @Nullable V value);
     }
 
-    private static final int FILTER_KEYS_PER_WORD = 4;
+    private static final int PAGE_BITS = 7;
+    private static final int PAGE_SIZE = 1 << PAGE_BITS;
+    private static final Object[][] NO_PAGES = {};
 
-    private static final class Run<V> {
-        long endId;
-        V value;
+    /**
+     * A slot for each entry, from page {@link #firstPageNumber}. No run has IDs of two entries, and most entries insert one character. Their
+     * slot is the value of that character, and any other is a {@link RunTable} by offset.
+     */
+    private Object[][] pages = NO_PAGES;
 
-        Run(long endId, V value) {
-            this.endId = endId;
-            this.value = value;
-        }
-    }
-
-    /** No run has IDs of two entries, and most entries insert one character, so a lookup seldom descends a tree. */
-    private final Map<Long, TreeMap<Long, Run<V>>> runsByOrigin = new HashMap<>();
-
-    /** Has a bit for each key of {@link #runsByOrigin}, modulo its size, so that most failing lookups cause no cache miss. */
-    private long[] originFilter = new long[1];
-
-    private int filterInsertCount;
+    private long firstPageNumber;
     private final WorkCounter work;
     private int runCount;
+
+    /** The second result of {@link #findRun}. */
+    private long foundEndId;
 
     IdMap(WorkCounter work) {
         this.work = work;
@@ -51,29 +44,31 @@ final class IdMap<V> {
 
     @Nullable
     V get(long id) {
-        Run<V> run = findRun(findOriginRuns(id), id);
-        return run == null ? null : run.value;
+        Object slot = getSlot(id);
+        int offset = Window.getOffset(id);
+        if (slot instanceof RunTable table) {
+            return table.seek(offset) && table.getStart() <= offset ? toValue(table.getValue()) : null;
+        }
+        return offset == 0 ? toValue(slot) : null;
     }
 
-    /** Visits the runs that have a value, in ascending order. */
+    /** Visits the runs that have a value, in ascending order. The visitor must not change this map. */
     void visitAll(RunVisitor<V> visitor) {
         work.addUnits(runCount);
-        long[] originSeqs = runsByOrigin.keySet().stream()
-                .mapToLong(Long::longValue)
-                .sorted()
-                .toArray();
-        for (long originSeq : originSeqs) {
-            Objects.requireNonNull(runsByOrigin.get(originSeq))
-                    .forEach((startId, run) -> visitor.visitRun(startId, run.endId, run.value));
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            Object[] page = pages[pageIndex];
+            for (int index = 0; page != null && index < PAGE_SIZE; index++) {
+                long firstId = Window.createId(((firstPageNumber + pageIndex) << PAGE_BITS) + index, 0);
+                if (page[index] instanceof RunTable table) {
+                    for (int offset = 0; table.seek(offset); ) {
+                        offset = table.getEnd();
+                        visitor.visitRun(firstId + table.getStart(), firstId + offset, toValue(table.getValue()));
+                    }
+                } else if (page[index] != null) {
+                    visitor.visitRun(firstId, firstId + 1, toValue(page[index]));
+                }
+            }
         }
-    }
-
-    /** Like {@link #visitAll}, in any order and in half of the time. */
-    void visitUnordered(RunVisitor<V> visitor) {
-        work.addUnits(runCount);
-        runsByOrigin
-                .values()
-                .forEach(runs -> runs.forEach((startId, run) -> visitor.visitRun(startId, run.endId, run.value)));
     }
 
     /** Visits all of {@code ids} in their order, also those without a value. */
@@ -82,101 +77,119 @@ final class IdMap<V> {
             long endId = ids.getRunEnd(index);
             for (long id = ids.getRunStart(index); id < endId; ) {
                 work.addUnits(1);
-                TreeMap<Long, Run<V>> runs = findOriginRuns(id);
-                Run<V> run = findRun(runs, id);
-                long nextId = run == null ? findGapEnd(runs, id, endId) : Math.min(run.endId, endId);
-                visitor.visitRun(id, nextId, run == null ? null : run.value);
+                V value = findRun(id, endId);
+                long nextId = foundEndId;
+                visitor.visitRun(id, nextId, value);
                 id = nextId;
             }
         }
     }
 
-    /** Updates all of {@code ids} in their order, also those without a value. */
+    /** Returns whether {@code predicate} accepts the value of one of {@code ids}. */
+    boolean hasValue(IdList ids, Predicate<V> predicate) {
+        for (int index = 0; runCount > 0 && index < ids.getRunCount(); index++) {
+            long endId = ids.getRunEnd(index);
+            for (long id = ids.getRunStart(index); id < endId; ) {
+                work.addUnits(1);
+                V value = findRun(id, endId);
+                id = foundEndId;
+                if (value != null && predicate.test(value)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Updates all of {@code ids} in their order, also those without a value. The updater must not change this map. */
     void updateRuns(IdList ids, RunUpdater<V> updater) {
         for (int index = 0; index < ids.getRunCount(); index++) {
             long endId = ids.getRunEnd(index);
             for (long id = ids.getRunStart(index); id < endId; ) {
                 work.addUnits(2);
-                long originSeq = Window.getOriginSeq(id);
-                TreeMap<Long, Run<V>> runs = findOriginRuns(id);
-                runs = runs == null ? addOrigin(originSeq) : runs;
-                runCount -= runs.size();
-                id = updateFirstRun(runs, id, endId, updater);
-                runCount += runs.size();
-                if (runs.isEmpty()) {
-                    runsByOrigin.remove(originSeq);
+                V oldValue = findRun(id, endId);
+                long nextId = foundEndId;
+                V value = updater.updateRun(id, nextId, oldValue);
+                if (value != oldValue) {
+                    putRun(id, (int) (nextId - id), value);
                 }
+                id = nextId;
             }
         }
     }
 
-    private @Nullable TreeMap<Long, Run<V>> findOriginRuns(long id) {
-        long originSeq = Window.getOriginSeq(id);
-        return (originFilter[getFilterIndex(originSeq)] & (1L << originSeq)) == 0 ? null : runsByOrigin.get(originSeq);
-    }
-
-    private TreeMap<Long, Run<V>> addOrigin(long originSeq) {
-        var runs = new TreeMap<Long, Run<V>>();
-        runsByOrigin.put(originSeq, runs);
-        if (++filterInsertCount > FILTER_KEYS_PER_WORD * originFilter.length) {
-            // The new filter has room for at least twice the current keys, and none of the removed ones.
-            filterInsertCount = runsByOrigin.size();
-            originFilter = new long[Integer.highestOneBit(filterInsertCount)];
-            runsByOrigin.keySet().forEach(this::addToFilter);
-        }
-        addToFilter(originSeq);
-        return runs;
-    }
-
-    private void addToFilter(long originSeq) {
-        originFilter[getFilterIndex(originSeq)] |= 1L << originSeq;
-    }
-
-    private int getFilterIndex(long originSeq) {
-        return (int) (originSeq / Long.SIZE) & (originFilter.length - 1);
-    }
-
-    /** Returns the end of the run that it has updated. */
-    private long updateFirstRun(TreeMap<Long, Run<V>> runsByStart, long id, long endId, RunUpdater<V> updater) {
-        Map.Entry<Long, Run<V>> entry = runsByStart.floorEntry(id);
-        if (entry == null || entry.getValue().endId <= id) {
-            long gapEndId = findGapEnd(runsByStart, id, endId);
-            V value = updater.updateRun(id, gapEndId, null);
-            if (value != null) {
-                runsByStart.put(id, new Run<>(gapEndId, value));
+    /** Returns the value of {@code id}, and sets {@link #foundEndId} to the end of its run or gap, up to {@code endId}. */
+    private @Nullable V findRun(long id, long endId) {
+        Object slot = getSlot(id);
+        int offset = Window.getOffset(id);
+        foundEndId = endId;
+        if (slot instanceof RunTable table) {
+            if (!table.seek(offset)) {
+                return null;
             }
-            return gapEndId;
+            boolean isInRun = table.getStart() <= offset;
+            foundEndId = Math.min(endId, id - offset + (isInRun ? table.getEnd() : table.getStart()));
+            return isInRun ? toValue(table.getValue()) : null;
+        } else if (slot == null || offset > 0) {
+            return null;
         }
-        Run<V> run = entry.getValue();
-        long nextId = Math.min(run.endId, endId);
-        V value = updater.updateRun(id, nextId, run.value);
-        if (value == run.value) {
-            return nextId;
+        foundEndId = id + 1;
+        return toValue(slot);
+    }
+
+    private void putRun(long id, int length, @Nullable V value) {
+        long seq = Window.getOriginSeq(id);
+        Object[] page = getOrAddPage(seq >> PAGE_BITS);
+        int index = (int) seq & (PAGE_SIZE - 1);
+        int offset = Window.getOffset(id);
+        if (offset + length == 1 && !(page[index] instanceof RunTable)) {
+            runCount += (value == null ? 0 : 1) - (page[index] == null ? 0 : 1);
+            page[index] = value;
+            return;
         }
-        if (nextId < run.endId) {
-            runsByStart.put(nextId, new Run<>(run.endId, run.value));
-        }
-        if (entry.getKey() < id) {
-            run.endId = id;
-            if (value != null) {
-                runsByStart.put(id, new Run<>(nextId, value));
-            }
-        } else if (value == null) {
-            runsByStart.remove(id);
+        RunTable table;
+        if (page[index] instanceof RunTable existing) {
+            table = existing;
         } else {
-            run.endId = nextId;
-            run.value = value;
+            table = new RunTable();
+            table.putRun(0, 1, page[index]);
         }
-        return nextId;
+        runCount -= table.getRunCount();
+        table.putRun(offset, offset + length, value);
+        runCount += table.getRunCount();
+        page[index] = table.getRunCount() == 0 ? null : table;
     }
 
-    private @Nullable Run<V> findRun(@Nullable TreeMap<Long, Run<V>> runsByStart, long id) {
-        Map.Entry<Long, Run<V>> entry = runsByStart == null ? null : runsByStart.floorEntry(id);
-        return entry != null && id < entry.getValue().endId ? entry.getValue() : null;
+    private @Nullable Object getSlot(long id) {
+        long seq = Window.getOriginSeq(id);
+        long pageIndex = (seq >> PAGE_BITS) - firstPageNumber;
+        Object[] page = pageIndex >= 0 && pageIndex < pages.length ? pages[(int) pageIndex] : null;
+        return page == null ? null : page[(int) seq & (PAGE_SIZE - 1)];
     }
 
-    private long findGapEnd(@Nullable TreeMap<Long, Run<V>> runsByStart, long id, long endId) {
-        Long nextStartId = runsByStart == null || id + 1 == endId ? null : runsByStart.higherKey(id);
-        return nextStartId == null ? endId : Math.min(nextStartId, endId);
+    private Object[] getOrAddPage(long pageNumber) {
+        firstPageNumber = pages.length == 0 ? pageNumber : firstPageNumber;
+        if (pageNumber < firstPageNumber) {
+            int addedCount = (int) Math.max(firstPageNumber - pageNumber, pages.length);
+            Object[][] extended = new Object[addedCount + pages.length][];
+            System.arraycopy(pages, 0, extended, addedCount, pages.length);
+            pages = extended;
+            firstPageNumber -= addedCount;
+        }
+        int index = (int) (pageNumber - firstPageNumber);
+        if (index >= pages.length) {
+            pages = Arrays.copyOf(pages, Math.max(index + 1, 2 * pages.length));
+        }
+        Object[] page = pages[index];
+        if (page == null) {
+            page = new Object[PAGE_SIZE];
+            pages[index] = page;
+        }
+        return page;
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable V toValue(@Nullable Object value) {
+        return (V) value;
     }
 }

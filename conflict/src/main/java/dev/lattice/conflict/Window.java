@@ -74,6 +74,10 @@ final class Window {
         return id >>> OFFSET_BITS;
     }
 
+    static int getOffset(long id) {
+        return (int) id & ((1 << OFFSET_BITS) - 1);
+    }
+
     long getHeadSeq() {
         return baseSeq + edits.size();
     }
