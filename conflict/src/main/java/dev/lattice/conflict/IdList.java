@@ -42,6 +42,11 @@ final class IdList {
         return bounds[2 * runIndex + 1];
     }
 
+    /** Returns the start and the end of each run. The caller must not change them. */
+    long[] getBounds() {
+        return bounds;
+    }
+
     long getFirstId() {
         return bounds[0];
     }
@@ -78,24 +83,14 @@ final class IdList {
         if (start <= 0 && end >= length) {
             return this;
         }
-        var result = new Builder();
-        long index = 0;
-        for (int offset = 0; offset < bounds.length && index < end && start < end; offset += 2) {
-            long firstId = bounds[offset] - index;
-            long endIndex = bounds[offset + 1] - firstId;
-            if (endIndex > start) {
-                result.addRun(firstId + Math.max(start, index), firstId + Math.min(end, endIndex));
-            }
-            index = endIndex;
-        }
-        return result.build();
+        return start >= end ? EMPTY : new Builder().addSlice(bounds, start, end).build();
     }
 
     IdList concat(IdList other) {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }
-        return new Builder().addAll(this).addAll(other).build();
+        return new Builder(getRunCount() + other.getRunCount()).addAll(this).addAll(other).build();
     }
 
     boolean contains(long id) {
@@ -114,16 +109,22 @@ final class IdList {
 
     /** Keeps the order of this list, and takes time by its runs. */
     IdList intersect(IdList other) {
-        return other.isEmpty() ? EMPTY : selectIds(other, true);
+        return isEmpty() || other.isEmpty() ? EMPTY : selectIds(other, true);
     }
 
     /** Keeps the order of this list, and takes time by its runs. */
     IdList subtract(IdList other) {
-        return other.isEmpty() ? this : selectIds(other, false);
+        return isEmpty() || other.isEmpty() ? this : selectIds(other, false);
     }
 
     private IdList selectIds(IdList other, boolean keepsMembers) {
         long[] sorted = other.getSortedBounds();
+        if (bounds.length == 2) {
+            int index = countBoundsThrough(sorted, bounds[0]);
+            if (index == sorted.length || sorted[index] >= bounds[1]) {
+                return ((index & 1) == 1) == keepsMembers ? this : EMPTY;
+            }
+        }
         var result = new Builder();
         for (int offset = 0; offset < bounds.length; offset += 2) {
             long id = bounds[offset];
@@ -208,9 +209,17 @@ final class IdList {
 
     /** Joins consecutive runs, so equal sequences give equal lists. */
     static final class Builder {
-        private long[] bounds = EMPTY.bounds;
+        private long[] bounds;
         private int count;
         private int length;
+
+        Builder() {
+            bounds = EMPTY.bounds;
+        }
+
+        Builder(int expectedRunCount) {
+            bounds = new long[2 * expectedRunCount];
+        }
 
         int getLength() {
             return length;
@@ -239,8 +248,23 @@ final class IdList {
             return this;
         }
 
+        /** Adds the part of {@code [start, end)} that the runs with {@code runBounds} have. */
+        Builder addSlice(long[] runBounds, int start, int end) {
+            long index = 0;
+            for (int offset = 0; offset < runBounds.length && index < end && start < end; offset += 2) {
+                long firstId = runBounds[offset] - index;
+                long endIndex = runBounds[offset + 1] - firstId;
+                if (endIndex > start) {
+                    addRun(firstId + Math.max(start, index), firstId + Math.min(end, endIndex));
+                }
+                index = endIndex;
+            }
+            return this;
+        }
+
+        /** The result may share the array, so nothing may be added afterwards. */
         IdList build() {
-            return count == 0 ? EMPTY : new IdList(Arrays.copyOf(bounds, count), length);
+            return count == 0 ? EMPTY : new IdList(count == bounds.length ? bounds : Arrays.copyOf(bounds, count), length);
         }
     }
 }

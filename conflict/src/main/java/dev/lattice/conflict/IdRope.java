@@ -2,29 +2,50 @@ package dev.lattice.conflict;
 
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** The character IDs of one version or screen: a persistent AVL tree of runs, so that an edit shares all but O(log n) nodes. */
+/**
+ * The character IDs of one version or screen: a persistent B-tree of runs, so that an edit shares all but O(log n) nodes. A deletion merges
+ * no nodes, because a rope lasts only as long as its {@link Window}.
+ */
 final class IdRope {
-    private final @Nullable IdRope left;
-    private final @Nullable IdRope right;
-    private final long startId;
-    private final int runLength;
-    private final int length;
-    private final int height;
+    private static final int MAX_WIDTH = 16;
+    private static final IdRope[] NO_CHILDREN = {};
 
-    private IdRope(@Nullable IdRope left, long startId, int runLength, @Nullable IdRope right) {
-        this.left = left;
-        this.right = right;
-        this.startId = startId;
-        this.runLength = runLength;
-        length = getLength(left) + runLength + getLength(right);
-        height = 1 + Math.max(getHeight(left), getHeight(right));
+    /** Empty in a leaf. */
+    private final IdRope[] children;
+
+    /** For each child, the index at which it ends. In a leaf, the start and the end of each run. */
+    private final long[] bounds;
+
+    private final int length;
+
+    private IdRope(IdRope[] children, long[] bounds, int length) {
+        this.children = children;
+        this.bounds = bounds;
+        this.length = length;
     }
 
     static IdRope fromRun(long startId, int length) {
-        return new IdRope(null, startId, length, null);
+        return new IdRope(NO_CHILDREN, new long[] {startId, startId + length}, length);
+    }
+
+    private static IdRope createBranch(IdRope... children) {
+        var ends = new long[children.length];
+        int length = 0;
+        for (int index = 0; index < children.length; index++) {
+            length += children[index].length;
+            ends[index] = length;
+        }
+        return new IdRope(children, ends, length);
+    }
+
+    private static IdRope createLeaf(long[] bounds) {
+        long length = 0;
+        for (int offset = 0; offset < bounds.length; offset += 2) {
+            length += bounds[offset + 1] - bounds[offset];
+        }
+        return new IdRope(NO_CHILDREN, bounds, (int) length);
     }
 
     int getLength() {
@@ -33,10 +54,23 @@ final class IdRope {
 
     /** Returns the part of {@code [start, end)} that exists. */
     IdList slice(int start, int end) {
-        var result = new IdList.Builder();
-        if (start < end) {
-            appendRuns(this, start, end, result);
+        int firstIndex = Math.max(start, 0);
+        int endIndex = Math.min(end, length);
+        if (firstIndex >= endIndex) {
+            return IdList.EMPTY;
         }
+        IdRope node = this;
+        while (!node.isLeaf()) {
+            int child = node.findChild(firstIndex);
+            if (endIndex > node.bounds[child]) {
+                break;
+            }
+            firstIndex -= node.getChildStart(child);
+            endIndex -= node.getChildStart(child);
+            node = node.children[child];
+        }
+        var result = new IdList.Builder(node.countRuns(firstIndex, endIndex));
+        node.appendRuns(firstIndex, endIndex, result);
         return result.build();
     }
 
@@ -48,14 +82,14 @@ final class IdRope {
         for (int componentIndex = 0; componentIndex < delta.getComponentCount(); componentIndex++) {
             Component component = delta.getComponent(componentIndex);
             if (component.isDelete()) {
-                result = Objects.requireNonNull(deleteRange(result, index, index + component.length()));
+                result = result.replaceRange(index, index + component.length(), 0, 0).splitRoot();
             } else if (component.isRetain()) {
                 index += component.length();
             } else {
                 IdList ids = cursor.readIds(component.length());
                 for (int run = 0; run < ids.getRunCount(); run++) {
                     int count = (int) (ids.getRunEnd(run) - ids.getRunStart(run));
-                    result = insertRun(result, index, ids.getRunStart(run), count);
+                    result = result.replaceRange(index, index, ids.getRunStart(run), count).splitRoot();
                     index += count;
                 }
             }
@@ -63,114 +97,119 @@ final class IdRope {
         return result;
     }
 
-    private static void appendRuns(@Nullable IdRope node, int start, int end, IdList.Builder result) {
-        if (node == null || end <= 0 || start >= node.length) {
+    private boolean isLeaf() {
+        return children == NO_CHILDREN;
+    }
+
+    private boolean isOverfull() {
+        return bounds.length > (isLeaf() ? 2 * MAX_WIDTH : MAX_WIDTH);
+    }
+
+    /** Returns the child that has {@code index}, or else the last. */
+    private int findChild(int index) {
+        int child = 0;
+        while (child < children.length - 1 && bounds[child] <= index) {
+            child++;
+        }
+        return child;
+    }
+
+    private int getChildStart(int child) {
+        return child == 0 ? 0 : (int) bounds[child - 1];
+    }
+
+    private int countRuns(int start, int end) {
+        if (end - start == 1) {
+            return 1;
+        }
+        int count = 0;
+        if (!isLeaf()) {
+            for (int child = findChild(start); child < children.length && getChildStart(child) < end; child++) {
+                count += children[child].countRuns(start - getChildStart(child), end - getChildStart(child));
+            }
+        } else if (start <= 0 && end >= length) {
+            count = bounds.length / 2;
+        } else {
+            long index = 0;
+            for (int offset = 0; offset < bounds.length && index < end; offset += 2) {
+                index += bounds[offset + 1] - bounds[offset];
+                count += index > start ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    private void appendRuns(int start, int end, IdList.Builder result) {
+        if (isLeaf()) {
+            result.addSlice(bounds, start, end);
             return;
         }
-        int runStart = getLength(node.left);
-        int runEnd = runStart + node.runLength;
-        if (start < runStart) {
-            appendRuns(node.left, start, end, result);
-        }
-        if (start < runEnd && end > runStart) {
-            long firstId = node.startId - runStart;
-            result.addRun(firstId + Math.max(start, runStart), firstId + Math.min(end, runEnd));
-        }
-        if (end > runEnd) {
-            appendRuns(node.right, start - runEnd, end - runEnd, result);
+        for (int child = findChild(start); child < children.length && getChildStart(child) < end; child++) {
+            children[child].appendRuns(start - getChildStart(child), end - getChildStart(child), result);
         }
     }
 
-    private static IdRope insertRun(@Nullable IdRope node, int index, long startId, int count) {
-        if (node == null) {
-            return fromRun(startId, count);
+    /** Inserts the run of {@code count} IDs, or else deletes a range that leaves a character. The result may be {@link #isOverfull}. */
+    private IdRope replaceRange(int start, int end, long startId, int count) {
+        if (isLeaf()) {
+            IdList ids = new IdList.Builder(bounds.length / 2 + 1)
+                    .addSlice(bounds, 0, start)
+                    .addRun(startId, startId + count)
+                    .addSlice(bounds, end, length)
+                    .build();
+            return new IdRope(NO_CHILDREN, ids.getBounds(), ids.getLength());
         }
-        int offset = index - getLength(node.left);
-        if (offset <= 0) {
-            return join(insertRun(node.left, index, startId, count), node.startId, node.runLength, node.right);
+        int child = findChild(start);
+        int childStart = getChildStart(child);
+        if (start < 0 || end > bounds[child] || end - start == children[child].length) {
+            return deleteInChildren(start, end);
         }
-        if (offset >= node.runLength) {
-            IdRope right = insertRun(node.right, offset - node.runLength, startId, count);
-            return join(node.left, node.startId, node.runLength, right);
+        IdRope changed = children[child].replaceRange(start - childStart, end - childStart, startId, count);
+        if (changed.isOverfull()) {
+            IdRope[] newChildren = Arrays.copyOf(children, children.length + 1);
+            System.arraycopy(children, child + 1, newChildren, child + 2, children.length - child - 1);
+            System.arraycopy(changed.splitNode(), 0, newChildren, child, 2);
+            return createBranch(newChildren);
         }
-        return join(
-                join(node.left, node.startId, offset, null),
-                startId,
-                count,
-                join(null, node.startId + offset, node.runLength - offset, node.right));
+        IdRope[] newChildren = children.clone();
+        newChildren[child] = changed;
+        long[] ends = bounds.clone();
+        int lengthChange = count - (end - start);
+        for (int later = child; later < ends.length; later++) {
+            ends[later] += lengthChange;
+        }
+        return new IdRope(newChildren, ends, length + lengthChange);
     }
 
-    private static @Nullable IdRope deleteRange(@Nullable IdRope node, int start, int end) {
-        if (node == null || end <= 0 || start >= node.length) {
-            return node;
-        }
-        if (start <= 0 && end >= node.length) {
-            return null;
-        }
-        int runStart = getLength(node.left);
-        int runEnd = runStart + node.runLength;
-        IdRope left = deleteRange(node.left, start, end);
-        IdRope right = deleteRange(node.right, start - runEnd, end - runEnd);
-        int prefixLength = Math.max(0, Math.min(node.runLength, start - runStart));
-        int suffixLength = Math.max(0, Math.min(node.runLength, runEnd - end));
-        long suffixId = node.startId + node.runLength - suffixLength;
-        if (prefixLength > 0) {
-            return join(
-                    left,
-                    node.startId,
-                    prefixLength,
-                    suffixLength == 0 ? right : join(null, suffixId, suffixLength, right));
-        }
-        return suffixLength > 0 ? join(left, suffixId, suffixLength, right) : concat(left, right);
-    }
-
-    private static @Nullable IdRope concat(@Nullable IdRope left, @Nullable IdRope right) {
-        if (left == null || right == null) {
-            return left == null ? right : left;
-        }
-        IdRope first = right;
-        while (first.left != null) {
-            first = first.left;
-        }
-        return join(left, first.startId, first.runLength, deleteRange(right, 0, first.runLength));
-    }
-
-    /** Returns a balanced tree of {@code left}, the run and {@code right}, whatever their heights. */
-    private static IdRope join(@Nullable IdRope left, long startId, int runLength, @Nullable IdRope right) {
-        if (left != null && left.height > getHeight(right) + 1) {
-            IdRope joined = join(left.right, startId, runLength, right);
-            if (joined.height <= getHeight(left.left) + 1) {
-                return left.withChildren(left.left, joined);
+    /** Each child loses a prefix or a suffix, so none gains a run. */
+    private IdRope deleteInChildren(int start, int end) {
+        var kept = new IdRope[children.length];
+        int count = 0;
+        for (int child = 0; child < children.length; child++) {
+            int childStart = getChildStart(child);
+            if (bounds[child] <= start || childStart >= end) {
+                kept[count++] = children[child];
+            } else if (childStart < start || bounds[child] > end) {
+                kept[count++] = children[child].replaceRange(start - childStart, end - childStart, 0, 0);
             }
-            IdRope inner = joined.left;
-            return inner == null || inner.height <= getHeight(joined.right)
-                    ? joined.withChildren(left.withChildren(left.left, inner), joined.right)
-                    : inner.withChildren(
-                            left.withChildren(left.left, inner.left), joined.withChildren(inner.right, joined.right));
         }
-        if (right != null && right.height > getHeight(left) + 1) {
-            IdRope joined = join(left, startId, runLength, right.left);
-            if (joined.height <= getHeight(right.right) + 1) {
-                return right.withChildren(joined, right.right);
-            }
-            IdRope inner = joined.right;
-            return inner == null || inner.height <= getHeight(joined.left)
-                    ? joined.withChildren(joined.left, right.withChildren(inner, right.right))
-                    : inner.withChildren(
-                            joined.withChildren(joined.left, inner.left), right.withChildren(inner.right, right.right));
+        return count == 1 ? kept[0] : createBranch(Arrays.copyOf(kept, count));
+    }
+
+    private IdRope splitRoot() {
+        return isOverfull() ? createBranch(splitNode()) : this;
+    }
+
+    private IdRope[] splitNode() {
+        if (isLeaf()) {
+            return new IdRope[] {
+                createLeaf(Arrays.copyOf(bounds, MAX_WIDTH)),
+                createLeaf(Arrays.copyOfRange(bounds, MAX_WIDTH, bounds.length))
+            };
         }
-        return new IdRope(left, startId, runLength, right);
-    }
-
-    private IdRope withChildren(@Nullable IdRope newLeft, @Nullable IdRope newRight) {
-        return new IdRope(newLeft, startId, runLength, newRight);
-    }
-
-    private static int getLength(@Nullable IdRope node) {
-        return node == null ? 0 : node.length;
-    }
-
-    private static int getHeight(@Nullable IdRope node) {
-        return node == null ? 0 : node.height;
+        return new IdRope[] {
+            createBranch(Arrays.copyOf(children, MAX_WIDTH / 2)),
+            createBranch(Arrays.copyOfRange(children, MAX_WIDTH / 2, children.length))
+        };
     }
 }
