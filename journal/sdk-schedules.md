@@ -146,9 +146,12 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 2101537 | An Enter had split the word of an undo, and was deleted with the first part | An undo does not write a word that such an insert has changed |
 | 3005613 | A format arrived after its text had been deleted and chosen again | It disputes the choice, as a deletion does |
 | 2201364, 3005464 | A restore or a choice joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
-| 2107736 | An undo ended at an unseen newline, and the text after that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
+| 2107736, 5113792 | An undo ended at an unseen newline, and the text beyond that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
 | 3201005, 3302684 | A paste, or the undo of an earlier step, brought back text that a choice had deleted, and counted as having seen as much as that choice | Only the undo of the choice itself does |
-| 4204021 | An undo brought a fault back as a new one, so the restore of a version that had it ended it | It keeps its first version |
+| 4204021, 5207620 | A fault ended and came back as a new one, so the restore of a version that had it ended it | A restore ends no mark that its version had. Failed: keeping the first version of a fault that an undo brings back, since an edit can also create it again |
+| 5108344, 5214101 | An undo happened to give a wording, and so counted as having seen everything up to its mark | It keeps its step's `seenSeq` |
+| 5313301 | Another user's text counted as seen once an undo had brought it back | It is as new as before |
+| 5102241 | Text was moved and deleted, then chosen at its old position, and then deleted by an offline user | A deletion also looks for a choice at the text's first position |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |
 
 In these, the oracle asked for more than the guarantee:

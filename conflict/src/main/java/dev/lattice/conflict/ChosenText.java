@@ -130,11 +130,16 @@ final class ChosenText {
 
     /** Visits the character that followed {@code first}, and then the successor of each such character that is deleted too. */
     private void visitSuccessors(Removal first, Set<Long> visitedIds, LongConsumer visitor) {
-        for (Removal removal = first; removal != null && visitedIds.add(removal.successorId()); ) {
+        visitSuccessors(first.successorId(), visitedIds, visitor);
+        visitSuccessors(first.firstSuccessorId(), visitedIds, visitor);
+    }
+
+    private void visitSuccessors(long firstId, Set<Long> visitedIds, LongConsumer visitor) {
+        for (long id = firstId; visitedIds.add(id); ) {
             window.work.addUnits(1);
-            visitor.accept(removal.successorId());
-            Removal next = window.removals.get(removal.successorId());
-            removal = next != null && next.isAbsent() ? next : null;
+            visitor.accept(id);
+            Removal next = window.removals.get(id);
+            id = next != null && next.isAbsent() ? next.successorId() : id;
         }
     }
 

@@ -31,10 +31,6 @@ record Dispute(long firstSeq, long seq, long labelOffset, int faults, boolean is
         return firstSeq > versionSeq && (parties.isEmpty() || parties.stream().anyMatch(party -> party.editSeq() > 0));
     }
 
-    Dispute withFirstSeq(long earlierSeq) {
-        return new Dispute(Math.min(firstSeq, earlierSeq), seq, labelOffset, faults, isSeparator, parties);
-    }
-
     Dispute withoutFault(int fault) {
         return (faults & fault) == 0
                 ? this

@@ -65,12 +65,6 @@ final class Disputes {
         }
     }
 
-    /** Disputes {@code ids} again. The versions that had the fault before still count as having it. */
-    void restoreDispute(IdList ids, Dispute ended) {
-        addDispute(ids, ended.faults(), ended.isSeparator(), ended.parties());
-        runs.updateRuns(ids, (startId, endId, added) -> added == null ? null : added.withFirstSeq(ended.firstSeq()));
-    }
-
     /** Adds {@code ids} to {@code passage}, which keeps its ID. */
     void joinPassage(IdList ids, Passage passage, List<Party> parties) {
         long[] label = {passage.id() + LABELS_PER_ENTRY / 2};

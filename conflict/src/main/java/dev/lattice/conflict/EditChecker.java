@@ -197,6 +197,7 @@ final class EditChecker {
         References references = declaration.references();
         long seenSeq = 0;
         if (references.dismissals().size() == 1
+ && !declaration.isUndo()
                 && references.sources().isEmpty()
                 && references.lostRemovals().isEmpty()) {
             seenSeq = references.dismissals().get(0).marksSeq();

@@ -39,6 +39,14 @@ final class EndedFaults {
                         dispute.parties()));
     }
 
+    /** Returns the characters that may have been marked in version {@code seq}, although that mark has ended since. */
+    IdList listMarked(long seq) {
+        var marked = new IdList.Builder();
+        runs.visitAll((startId, endId, ended) ->
+                marked.addRun(startId, ended != null && ended.firstSeq() <= seq && seq < ended.seq() ? endId : startId));
+        return marked.build();
+    }
+
     /** Disputes the text that the head entry, {@code edit}, brings back from {@code sources} or by an undo, and the characters beside it. */
     void restoreFaults(Edit edit, List<Source> sources, Disputes disputes) {
         boolean isUndo = edit.action != null && edit.action.isUndo();
@@ -75,7 +83,7 @@ final class EndedFaults {
             }
         });
         if (restored.values().stream().anyMatch(ended -> ended.faults() != Dispute.NO_FAULT)) {
-            restored.forEach(disputes::restoreDispute);
+            restored.forEach((run, ended) -> disputes.addDispute(run, ended.faults(), ended.isSeparator(), ended.parties()));
         }
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexOffset an ID plus this is its index in version {@code seq - 1}
  * @param successorId the character that followed the deletion
+ * @param firstSuccessorId the one that followed their first deletion in the window
  * @param content returns the deleted text with its formats, by its range in that version
  * @param earlierReturnEdit the edit that had inserted the characters again before this deletion, if one had
  * @param returnEdit the edit that has inserted the characters again, if they are present
@@ -20,6 +21,7 @@ record Removal(
         long seq,
         long indexOffset,
         long successorId,
+        long firstSuccessorId,
         BiFunction<Integer, Integer, Delta> content,
         @Nullable Edit earlierReturnEdit,
         @Nullable Edit returnEdit) {
@@ -61,6 +63,6 @@ record Removal(
     }
 
     Removal withReturn(Edit edit) {
-        return new Removal(seq, indexOffset, successorId, content, earlierReturnEdit, edit);
+        return new Removal(seq, indexOffset, successorId, firstSuccessorId, content, earlierReturnEdit, edit);
     }
 }

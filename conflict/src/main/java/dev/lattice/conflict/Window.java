@@ -182,6 +182,7 @@ final class Window {
                     edit.seq,
                     index[0] - startId,
                     successorId,
+                    previous == null ? successorId : previous.firstSuccessorId(),
                     deleted,
                     previous == null ? null : previous.returnEdit(),
                     null);
@@ -315,7 +316,7 @@ final class Window {
         var seen = new IdList.Builder();
         removals.visitRuns(ids, (startId, endId, removal) -> {
             Edit returnEdit = removal == null ? null : removal.returnEdit();
-            if (removal != null && (returnEdit == null || returnEdit.seq > author.seq)) {
+            if (removal != null && (returnEdit == null || returnEdit.seq > author.seq || isEarlierUndo(returnEdit, author))) {
                 returnEdit = removal.earlierReturnEdit();
             }
             long seq = returnEdit == null || returnEdit.seq > author.seq ? getOriginSeq(startId) : returnEdit.seq;
@@ -325,5 +326,10 @@ final class Window {
             }
         });
         return seen.build();
+    }
+
+    /** Text that an undo brings back is as new to its client as before the deletion. */
+    private static boolean isEarlierUndo(Edit edit, Edit author) {
+        return edit.seq < author.seq && edit.client == author.client && edit.action != null && edit.action.isUndo();
     }
 }

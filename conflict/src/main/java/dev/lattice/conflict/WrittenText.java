@@ -1,5 +1,6 @@
 package dev.lattice.conflict;
 
+import java.util.stream.IntStream;
 import dev.lattice.conflict.Fragments.Fragment;
 import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
@@ -314,12 +315,17 @@ final class WrittenText {
 
     /** Returns whether the returning text was in {@code triple} before its deletion. No screen shows what others have deleted beside it since. */
     private boolean wasAtDeletion(Fragment triple) {
-        long id = triple.marked().getFirstId();
-        Removal removal = hunk.inserted.contains(id) ? window.removals.get(id) : null;
-        return removal == null
-                || new Fragments(window, hunk.action.readableSeq())
-                        .listFragments(window.getVersion(removal.seq() - 1), removal.getIndex(id), false).stream()
-                                .anyMatch(fragment -> fragment.hash() == triple.hash());
+        IdList returned = triple.ids().intersect(hunk.inserted);
+        Removal removal = returned.isEmpty() ? null : window.removals.get(returned.getFirstId());
+        if (removal == null) {
+            return true;
+        }
+        var reader = new Fragments(window, hunk.action.readableSeq());
+        int index = removal.getIndex(returned.getFirstId());
+        return IntStream.of(index, index + 1)
+                .mapToObj(end -> reader.listFragments(window.getVersion(removal.seq() - 1), end, false))
+                .flatMap(List::stream)
+                .anyMatch(fragment -> fragment.hash() == triple.hash());
     }
 
     private IdList removeUnseenOrigins(IdList ids) {
