@@ -150,6 +150,7 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 3201005, 3302684 | A paste, or the undo of an earlier step, brought back text that a choice had deleted, and counted as having seen as much as that choice | Only the undo of the choice itself does |
 | 4204021, 5207620 | A fault ended and came back as a new one, so the restore of a version that had it ended it | A restore ends no mark that its version had. Failed: keeping the first version of a fault that an undo brings back, since an edit can also create it again |
 | 5108344, 5214101 | An undo happened to give a wording, and so counted as having seen everything up to its mark | It keeps its step's `seenSeq` |
+| 5116605 | An edit that was still pending at a deletion had caused the fault, which the source version therefore lacks | The faults up to the client's own deletion return |
 | 5313301 | Another user's text counted as seen once an undo had brought it back | It is as new as before |
 | 5102241 | Text was moved and deleted, then chosen at its old position, and then deleted by an offline user | A deletion also looks for a choice at the text's first position |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |

@@ -59,9 +59,13 @@ final class EndedFaults {
             if (hunk.hasReturned()) {
                 Removal removal = window.removals.get(hunk.inserted.getFirstId());
                 long removalSeq = removal == null ? 0 : removal.seq();
+                // The screen of the client's own deletion also had its pending edits.
+                long lastSeq = removal != null && window.getEdit(removalSeq).client == edit.client
+                        ? Math.max(sourceSeqs.getMax(), removalSeq - 1)
+                        : sourceSeqs.getMax();
                 restoreFaults(
                         hunk.inserted.concat(hunk.ends),
-                        ended -> ended.firstSeq() <= sourceSeqs.getMax()
+                        ended -> ended.firstSeq() <= lastSeq
                                 && sourceSeqs.getMin() < ended.seq()
                                 && (ended.seq() == removalSeq || !wasPending(ended.seq(), edit, sourceSeqs.getMin())),
                         disputes);
