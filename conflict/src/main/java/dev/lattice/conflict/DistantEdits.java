@@ -1,5 +1,6 @@
 package dev.lattice.conflict;
 
+import org.jspecify.annotations.Nullable;
 import dev.lattice.conflict.RecentRanges.Entries;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -51,16 +52,35 @@ final class DistantEdits {
             addEditsAfter(seenSeq);
             return;
         }
+        while (!deferredEdits.isEmpty() && !deferredEdits.getLast().isDeferred) {
+            deferredEdits.removeLast();
+        }
+        if (deferredEdits.isEmpty() || deferredEdits.getLast().seq <= seenSeq) {
+            return;
+        }
+        var edits = new ArrayDeque<Edit>();
         for (Entries<Client> near : ranges.listNearEntries(edit.client, seenSeq, edit.delta)) {
-            var edits = new ArrayDeque<Edit>();
             long minSeq = Math.max(near.firstSeq(), seenSeq + 1);
-            for (Edit other = window.getEdit(near.lastSeq());
+            for (Edit other = findDeferredEdit(window.getEdit(near.lastSeq()));
                     other != null && other.seq >= minSeq;
-                    other = other.previousOwnEdit) {
+                    other = findDeferredEdit(other.previousOwnEdit)) {
                 edits.addFirst(other);
             }
             edits.forEach(this::addTouches);
+            edits.clear();
         }
+    }
+
+    /** Returns the last deferred edit of the client of {@code edit} through that one. */
+    private static @Nullable Edit findDeferredEdit(@Nullable Edit edit) {
+        Edit found = edit;
+        while (found != null && !found.isDeferred) {
+            found = found.earlierDeferredEdit;
+        }
+        if (edit != null && found != edit) {
+            edit.earlierDeferredEdit = found;
+        }
+        return found;
     }
 
     void addEditsAfter(long seq) {
@@ -80,6 +100,7 @@ final class DistantEdits {
 
     /** Records the head. {@code isLocal} is false if it has reached characters that are present at another position. */
     void addEntry(Edit edit, boolean isLocal) {
+        edit.earlierDeferredEdit = findDeferredEdit(edit.previousOwnEdit);
         if (isLocal && (edit.isDistant || !touchesMovedText(edit))) {
             int maxCount = Math.min(MAX_RANGE_COUNT, MIN_RANGE_COUNT + RANGES_PER_CLIENT * window.getClientCount());
             ranges.addEntry(edit.client, edit.seq, edit.delta, maxCount);

@@ -70,6 +70,10 @@ final class Edit {
     /** Whether the {@link Touches} still lack its hunks. */
     boolean isDeferred;
 
+    /** No edit of its client between this one and itself is deferred. */
+    @Nullable
+    Edit earlierDeferredEdit;
+
     /** Reads the hunks when they are first needed. */
     @Nullable
     ActionReader hunkReader;

@@ -22,7 +22,7 @@ record Party(Client client, long editSeq, long seenSeq, long readableSeq, int sc
         for (Party addition :
                 parties == additions || parties.size() == Conflict.MAX_USER_COUNT ? List.<Party>of() : additions) {
             int index = 0;
-            while (index < merged.size() && !merged.get(index).hasClient(addition.client)) {
+            while (index < merged.size() && !merged.get(index).client.equals(addition.client)) {
                 index++;
             }
             boolean isNew = index == merged.size();
@@ -41,11 +41,6 @@ record Party(Client client, long editSeq, long seenSeq, long readableSeq, int sc
     /** Returns a number that no other hunk of the document has. */
     long getHunkKey() {
         return Window.createId(editSeq, screenIndex + 1);
-    }
-
-    /** A string caches its hash, so most comparisons read no text. */
-    private boolean hasClient(Client other) {
-        return client.clientId().hashCode() == other.clientId().hashCode() && client.equals(other);
     }
 
     private boolean supersedes(Party other) {

@@ -50,8 +50,7 @@ public final class RecentRanges<C> {
 
     /** Returns whether another client's entry after {@code seenSeq} may touch a character that the next entry, {@code delta}, touches. */
     public boolean hasNearChange(C client, long seenSeq, Delta delta) {
-        return !hasEntriesAfter(seenSeq)
-                || !listNearEntries(client, seenSeq, delta).isEmpty();
+        return !hasEntriesAfter(seenSeq) || findNearRange(client, seenSeq, delta, 0) >= 0;
     }
 
     boolean hasEntriesAfter(long seq) {
@@ -61,16 +60,23 @@ public final class RecentRanges<C> {
     /** Returns the entries that {@link #hasNearChange} has found, if this {@link #hasEntriesAfter} {@code seenSeq}. */
     List<Entries<C>> listNearEntries(C client, long seenSeq, Delta delta) {
         List<Entries<C>> near = new ArrayList<>(0);
+        for (int index = findNearRange(client, seenSeq, delta, 0); index >= 0; index = findNearRange(client, seenSeq, delta, index + 1)) {
+            near.add(entries.get(index));
+        }
+        return near;
+    }
+
+    private int findNearRange(C client, long seenSeq, Delta delta, int firstIndex) {
         int start = delta.getStartIndex();
         int end = delta.getBaseLength();
-        for (int index = 0, count = entries.size(); index < count; index++) {
+        for (int index = firstIndex, count = entries.size(); index < count; index++) {
             if (intersects(index, start, end)
                     && entries.get(index).lastSeq > seenSeq
                     && !entries.get(index).client.equals(client)) {
-                near.add(entries.get(index));
+                return index;
             }
         }
-        return near;
+        return -1;
     }
 
     /** Adds an entry that may have touched any character. */
