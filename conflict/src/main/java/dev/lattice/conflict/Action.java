@@ -19,7 +19,6 @@ record Action(
         long readableSeq,
         long firstReadableSeq,
         boolean isOpaque,
-        boolean isOffline,
         boolean isUndo,
         boolean isContinuation,
         List<Change> changes,

@@ -92,15 +92,11 @@ final class CollisionRules {
 
     /** Among so many clients hardly any text is one author's, and a check costs ten times as much, so it is marked without one. */
     private boolean isCrowded(Hunk hunk, List<Party> parties) {
-        boolean[] isCrowded = {parties.size() > MAX_CHECKED_CLIENT_COUNT};
-        if (!isCrowded[0]) {
-            disputes.runs.visitRuns(
-                    hunk.ends.concat(hunk.neighbors),
-                    (startId, endId, dispute) -> isCrowded[0] |= dispute != null
-                            && dispute.parties().size() > MAX_CHECKED_CLIENT_COUNT
-                            && (parties.size() > 1 || hunk.action.hasMissed(dispute.seq())));
-        }
-        return isCrowded[0];
+        return parties.size() > MAX_CHECKED_CLIENT_COUNT
+                || disputes.runs.hasValue(
+                        hunk.ends.concat(hunk.neighbors),
+                        dispute -> dispute.parties().size() > MAX_CHECKED_CLIENT_COUNT
+                                && (parties.size() > 1 || hunk.action.hasMissed(dispute.seq())));
     }
 
     /** Takes every fragment that {@code hunk} can have created for one that nobody wrote. */

@@ -149,7 +149,10 @@ final class Dismissals {
         }
         RestoreClientId.parseClientId(action.edit().client.clientId()).ifPresent(restore -> {
             disputes.removeDisputes(
-                    window.getScreen(action.edit()).slice(0, Integer.MAX_VALUE).subtract(listSplitWords(declared)).subtract(disputes.endedFaults.listMarked(restore.seq())),
+                    window.getScreen(action.edit())
+                            .slice(0, Integer.MAX_VALUE)
+                            .subtract(listSplitWords(declared))
+                            .subtract(disputes.endedFaults.listMarked(restore.seq())),
                     window.getHeadSeq(),
                     dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq());
             declared.hunks().forEach(hunk -> reopenPassage(hunk.inserted, restore.seq()));

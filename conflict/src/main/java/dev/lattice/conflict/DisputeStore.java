@@ -219,9 +219,7 @@ final class DisputeStore {
 
     /** Returns the conflict that {@code mark} overlaps and is no newer than, or to which it adds neither text nor a user. */
     private @Nullable Passage findSameMerge(IdList ids, Conflict mark) {
-        boolean[] isDisputed = {false};
-        disputes.runs.visitRuns(ids, (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
-        for (Passage passage : isDisputed[0] ? listPassages() : List.<Passage>of()) {
+        for (Passage passage : disputes.runs.hasValue(ids, dispute -> true) ? listPassages() : List.<Passage>of()) {
             IdList shared = window.getHead()
                     .slice(passage.outerStart(), passage.outerEnd())
                     .intersect(ids);

@@ -1,9 +1,9 @@
 package dev.lattice.conflict;
 
-import org.jspecify.annotations.Nullable;
 import dev.lattice.conflict.RecentRanges.Entries;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the edits that are far from every concurrent one. Around such an edit, its author's screen equals the log. Its hunks are read

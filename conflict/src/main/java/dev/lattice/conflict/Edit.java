@@ -18,6 +18,8 @@ final class Edit {
     final Delta delta;
     final List<Change> changes;
     final String insertedText;
+    final boolean insertsNewline;
+    final boolean isOffline;
 
     /** The last earlier entry of another client, or the window's base. */
     final long foreignSeq;
@@ -109,6 +111,8 @@ final class Edit {
         delta = logged.delta();
         changes = Change.listChanges(delta);
         insertedText = delta.getInsertedText();
+        insertsNewline = insertedText.indexOf('\n') >= 0;
+        isOffline = logged.declaration() != null && logged.declaration().isOffline();
         this.client = client;
         this.foreignSeq = foreignSeq;
     }

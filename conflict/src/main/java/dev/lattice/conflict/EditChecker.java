@@ -178,18 +178,18 @@ final class EditChecker {
 
     /** Returns whether the head entry, which collides with none, may end a fault or delete the original of a stale copy. */
     private boolean mayChangeDispute(Action action) {
-        boolean[] isDisputed = {
-            !disputes.staleCopies.isEmpty() && !action.removed().isEmpty()
-        };
+        boolean isDisputed =
+                !disputes.staleCopies.isEmpty() && !action.removed().isEmpty();
         for (Change change : disputes.isEmpty() ? List.<Change>of() : action.changes()) {
-            disputes.runs.visitRuns(
-                    window.getHead()
-                            .slice(
-                                    change.resultIndex() - Fragments.LONG_RADIUS,
-                                    change.getResultEndIndex() + Fragments.LONG_RADIUS),
-                    (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
+            isDisputed = isDisputed
+                    || disputes.runs.hasValue(
+                            window.getHead()
+                                    .slice(
+                                            change.resultIndex() - Fragments.LONG_RADIUS,
+                                            change.getResultEndIndex() + Fragments.LONG_RADIUS),
+                            dispute -> true);
         }
-        return isDisputed[0];
+        return isDisputed;
     }
 
     /** The author of a choice, and of its undo, has seen the entries that caused the conflict, however recent they are. */
@@ -197,7 +197,7 @@ final class EditChecker {
         References references = declaration.references();
         long seenSeq = 0;
         if (references.dismissals().size() == 1
- && !declaration.isUndo()
+                && !declaration.isUndo()
                 && references.sources().isEmpty()
                 && references.lostRemovals().isEmpty()) {
             seenSeq = references.dismissals().get(0).marksSeq();
@@ -359,11 +359,7 @@ final class EditChecker {
         var reader = new Fragments(window, 0);
         IdList context = reader.sliceFragments(window.getHead(), logged.resultIndex())
                 .concat(reader.sliceFragments(window.getHead(), logged.getResultEndIndex()));
-        boolean[] isDisputed = {false};
-        disputes.runs.visitRuns(
-                disputes.isEmpty() ? IdList.EMPTY : context.concat(hunk.listTouched()),
-                (startId, endId, dispute) -> isDisputed[0] |= dispute != null);
-        return !isDisputed[0]
+        return !disputes.runs.hasValue(context.concat(hunk.listTouched()), dispute -> true)
                 && window.selectSeen(context, edit, hunk.action.seenSeq()).getLength() == context.getLength()
                 && edit.screenBefore
                         .slice(change.index() - radius, change.getEndIndex() + radius)

@@ -42,8 +42,8 @@ final class EndedFaults {
     /** Returns the characters that may have been marked in version {@code seq}, although that mark has ended since. */
     IdList listMarked(long seq) {
         var marked = new IdList.Builder();
-        runs.visitAll((startId, endId, ended) ->
-                marked.addRun(startId, ended != null && ended.firstSeq() <= seq && seq < ended.seq() ? endId : startId));
+        runs.visitAll((startId, endId, ended) -> marked.addRun(
+                startId, ended != null && ended.firstSeq() <= seq && seq < ended.seq() ? endId : startId));
         return marked.build();
     }
 
@@ -87,7 +87,8 @@ final class EndedFaults {
             }
         });
         if (restored.values().stream().anyMatch(ended -> ended.faults() != Dispute.NO_FAULT)) {
-            restored.forEach((run, ended) -> disputes.addDispute(run, ended.faults(), ended.isSeparator(), ended.parties()));
+            restored.forEach(
+                    (run, ended) -> disputes.addDispute(run, ended.faults(), ended.isSeparator(), ended.parties()));
         }
     }
 

@@ -1,9 +1,9 @@
 package dev.lattice.conflict;
 
 import dev.lattice.ot.WordBoundaries;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the words and the triples of adjacent characters around an index. Two are equal if their IDs are, and all newlines are alike. */
 final class Fragments {
@@ -37,20 +37,33 @@ final class Fragments {
         this.readableSeq = readableSeq;
     }
 
-    /** Returns the fragments that a change at {@code index} can have made. With {@code isWide}, it adds some that are farther away. */
-    List<Fragment> listFragments(IdRope rope, int index, boolean isWide) {
-        Context context = readContext(rope, index, isWide);
-        return listFragments(context.ids, context.text, context.offset, context.start, context.end);
+    /**
+     * Adds the hashes of the fragments that a change at {@code index} can have made, and of some that are farther away.
+     *
+     * @param filter returns the characters that count, unless it is null
+     */
+    void addHashes(IdRope rope, int index, @Nullable UnaryOperator<IdList> filter, LongSet hashes) {
+        addFragments(readContext(rope, index, true, filter), hashes, null);
+    }
+
+    /** Adds the fragments that a change at {@code index} can have made, if their hashes are new to {@code hashes}. */
+    void addNewFragments(
+            IdRope rope, int index, @Nullable UnaryOperator<IdList> filter, LongSet hashes, List<Fragment> fragments) {
+        addFragments(readContext(rope, index, false, filter), hashes, fragments);
     }
 
     /** Returns the characters of all fragments that a change at {@code index} can have made. */
     IdList sliceFragments(IdRope rope, int index) {
-        Context context = readContext(rope, index, false);
+        Context context = readContext(rope, index, CONTEXT_LENGTH);
         return context.ids.slice(context.start, context.end);
     }
 
-    private Context readContext(IdRope rope, int index, boolean isWide) {
+    private Context readContext(IdRope rope, int index, boolean isWide, @Nullable UnaryOperator<IdList> filter) {
         int reach = isWide ? 2 * CONTEXT_LENGTH : CONTEXT_LENGTH;
+        return filter == null ? readContext(rope, index, reach) : readFilteredContext(rope, index, reach, filter);
+    }
+
+    private Context readContext(IdRope rope, int index, int reach) {
         for (int radius = SHORT_RADIUS; ; radius = LONG_RADIUS) {
             IdList ids = rope.slice(index - radius, index + radius);
             String text = window.readText(ids, readableSeq);
@@ -65,14 +78,19 @@ final class Fragments {
         }
     }
 
-    /** Like the other method, for the characters that {@code filter} keeps. */
-    List<Fragment> listFragments(IdRope rope, int index, boolean isWide, UnaryOperator<IdList> filter) {
-        int reach = isWide ? 2 * CONTEXT_LENGTH : CONTEXT_LENGTH;
+    private Context readFilteredContext(IdRope rope, int index, int reach, UnaryOperator<IdList> filter) {
         IdList left = IdList.EMPTY;
         IdList right = IdList.EMPTY;
-        for (int radius = 3 * SHORT_RADIUS / 2; radius <= FILTERED_RADIUS; radius *= 3) {
-            left = filter.apply(rope.slice(index - radius, index));
-            right = filter.apply(rope.slice(index, index + radius));
+        for (int radius = 3 * SHORT_RADIUS / 2, readRadius = 0;
+                radius <= FILTERED_RADIUS;
+                readRadius = radius, radius *= 3) {
+            if (left.getLength() < LONG_RADIUS) {
+                left = filter.apply(rope.slice(index - radius, index - readRadius))
+                        .concat(left);
+            }
+            if (right.getLength() < LONG_RADIUS) {
+                right = right.concat(filter.apply(rope.slice(index + readRadius, index + radius)));
+            }
             if ((left.getLength() >= SHORT_RADIUS || index <= radius)
                     && (right.getLength() >= SHORT_RADIUS || index + radius >= rope.getLength())) {
                 break;
@@ -82,7 +100,7 @@ final class Fragments {
         IdList ids = left.concat(right.slice(0, LONG_RADIUS));
         String text = window.readText(ids, readableSeq);
         int offset = left.getLength();
-        return listFragments(
+        return new Context(
                 ids, text, offset, findBoundary(text, offset - reach, -1), findBoundary(text, offset + reach, 1));
     }
 
@@ -94,31 +112,47 @@ final class Fragments {
         return boundary;
     }
 
-    /** Returns the triples that span {@code offset}, and the words of {@code [start, end)}. */
-    private List<Fragment> listFragments(IdList list, String text, int offset, int start, int end) {
-        long[] ids = list.toArray();
-        List<Fragment> fragments = new ArrayList<>();
+    /** Reads the triples that span the offset of {@code context}, and its words. */
+    private void addFragments(Context context, LongSet hashes, @Nullable List<Fragment> fragments) {
+        String text = context.text;
+        long[] ids = context.ids.toArray();
         window.work.addUnits(10);
-        for (int middle = Math.max(0, offset - 1); middle <= Math.min(offset, text.length() - 1); middle++) {
-            if (text.charAt(middle) != '\n') {
-                fragments.add(createFragment(ids, text, middle - 1, middle + 2, true));
+        for (int middle = Math.max(0, context.offset - 1);
+                middle <= Math.min(context.offset, text.length() - 1);
+                middle++) {
+            long hash = computeHash(ids, text, middle - 1, middle + 2, true);
+            if (text.charAt(middle) != '\n' && hashes.add(hash) && fragments != null) {
+                fragments.add(createFragment(hash, ids, text, middle - 1, middle + 2, true));
             }
         }
-        for (int wordStart = start; wordStart < end; ) {
+        for (int wordStart = context.start; wordStart < context.end; ) {
             int wordEnd = findBoundary(text, wordStart + 1, 1);
-            fragments.add(createFragment(ids, text, wordStart, wordEnd, false));
+            long hash = computeHash(ids, text, wordStart, wordEnd, false);
+            if (hashes.add(hash) && fragments != null) {
+                fragments.add(createFragment(hash, ids, text, wordStart, wordEnd, false));
+            }
             wordStart = wordEnd;
         }
-        return fragments;
     }
 
-    private static Fragment createFragment(long[] ids, String text, int start, int end, boolean isTriple) {
+    private static char getUnit(String text, int index) {
+        return index < 0 || index >= text.length() ? '\n' : text.charAt(index);
+    }
+
+    private static long computeHash(long[] ids, String text, int start, int end, boolean isTriple) {
         long hash = isTriple ? 1 : 2;
-        var members = new IdList.Builder();
+        for (int index = start; index < end; index++) {
+            hash = Long.rotateLeft(
+                    (hash ^ (getUnit(text, index) == '\n' ? NEWLINE_KEY : ids[index])) * HASH_MULTIPLIER, 29);
+        }
+        return hash;
+    }
+
+    private static Fragment createFragment(long hash, long[] ids, String text, int start, int end, boolean isTriple) {
+        var members = new IdList.Builder(end - start);
         boolean hasSpace = false;
         for (int index = start; index < end; index++) {
-            char unit = index < 0 || index >= text.length() ? '\n' : text.charAt(index);
-            hash = Long.rotateLeft((hash ^ (unit == '\n' ? NEWLINE_KEY : ids[index])) * HASH_MULTIPLIER, 29);
+            char unit = getUnit(text, index);
             hasSpace |= Character.isWhitespace(unit) || Character.isIdeographic(unit);
             if (unit != '\n' || !isTriple) {
                 members.addRun(ids[index], ids[index] + 1);

@@ -90,7 +90,10 @@ final class IdList {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }
-        return new Builder(getRunCount() + other.getRunCount()).addAll(this).addAll(other).build();
+        return new Builder(getRunCount() + other.getRunCount())
+                .addAll(this)
+                .addAll(other)
+                .build();
     }
 
     boolean contains(long id) {
@@ -264,7 +267,9 @@ final class IdList {
 
         /** The result may share the array, so nothing may be added afterwards. */
         IdList build() {
-            return count == 0 ? EMPTY : new IdList(count == bounds.length ? bounds : Arrays.copyOf(bounds, count), length);
+            return count == 0
+                    ? EMPTY
+                    : new IdList(count == bounds.length ? bounds : Arrays.copyOf(bounds, count), length);
         }
     }
 }

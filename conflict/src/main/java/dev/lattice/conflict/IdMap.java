@@ -1,7 +1,7 @@
 package dev.lattice.conflict;
 
-import java.util.function.Predicate;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A map from character IDs to values, held as runs. */

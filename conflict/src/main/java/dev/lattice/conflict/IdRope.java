@@ -82,14 +82,16 @@ final class IdRope {
         for (int componentIndex = 0; componentIndex < delta.getComponentCount(); componentIndex++) {
             Component component = delta.getComponent(componentIndex);
             if (component.isDelete()) {
-                result = result.replaceRange(index, index + component.length(), 0, 0).splitRoot();
+                result = result.replaceRange(index, index + component.length(), 0, 0)
+                        .splitRoot();
             } else if (component.isRetain()) {
                 index += component.length();
             } else {
                 IdList ids = cursor.readIds(component.length());
                 for (int run = 0; run < ids.getRunCount(); run++) {
                     int count = (int) (ids.getRunEnd(run) - ids.getRunStart(run));
-                    result = result.replaceRange(index, index, ids.getRunStart(run), count).splitRoot();
+                    result = result.replaceRange(index, index, ids.getRunStart(run), count)
+                            .splitRoot();
                     index += count;
                 }
             }

@@ -60,7 +60,9 @@ public final class RecentRanges<C> {
     /** Returns the entries that {@link #hasNearChange} has found, if this {@link #hasEntriesAfter} {@code seenSeq}. */
     List<Entries<C>> listNearEntries(C client, long seenSeq, Delta delta) {
         List<Entries<C>> near = new ArrayList<>(0);
-        for (int index = findNearRange(client, seenSeq, delta, 0); index >= 0; index = findNearRange(client, seenSeq, delta, index + 1)) {
+        for (int index = findNearRange(client, seenSeq, delta, 0);
+                index >= 0;
+                index = findNearRange(client, seenSeq, delta, index + 1)) {
             near.add(entries.get(index));
         }
         return near;

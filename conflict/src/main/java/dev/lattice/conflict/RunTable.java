@@ -10,6 +10,7 @@ final class RunTable {
     private static final class Block {
         int[] starts;
         int[] ends;
+
         @Nullable
         Object[] values;
 

@@ -316,7 +316,8 @@ final class Window {
         var seen = new IdList.Builder();
         removals.visitRuns(ids, (startId, endId, removal) -> {
             Edit returnEdit = removal == null ? null : removal.returnEdit();
-            if (removal != null && (returnEdit == null || returnEdit.seq > author.seq || isEarlierUndo(returnEdit, author))) {
+            if (removal != null
+                    && (returnEdit == null || returnEdit.seq > author.seq || isEarlierUndo(returnEdit, author))) {
                 returnEdit = removal.earlierReturnEdit();
             }
             long seq = returnEdit == null || returnEdit.seq > author.seq ? getOriginSeq(startId) : returnEdit.seq;

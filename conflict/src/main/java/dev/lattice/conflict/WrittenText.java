@@ -1,6 +1,5 @@
 package dev.lattice.conflict;
 
-import java.util.stream.IntStream;
 import dev.lattice.conflict.Fragments.Fragment;
 import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +37,7 @@ final class WrittenText {
     private int readHunkCount;
 
     private final Map<Boolean, Boolean> sharesIndexWithTypist = new HashMap<>();
-    private @Nullable Set<Long> seenHashes;
+    private List<LongSet> seenViews = List.of();
 
     WrittenText(Window window, Disputes disputes, Hunk hunk, Collisions found) {
         this.window = window;
@@ -208,7 +206,7 @@ final class WrittenText {
     /** Returns whether only the keys of other users keep the hunk's logged fragments from being its own. */
     private boolean sharesIndexWithTypist(boolean includesLateKeys) {
         return hunk.getEdit().isTyping
-                && !hunk.getEdit().insertedText.contains("\n")
+                && !hunk.getEdit().insertsNewline
                 && (!hunk.inserted.isEmpty() || followsOwnKey())
                 && listCreatedInLog(ids -> removeUnseenKeys(ids, hunk.action, includesLateKeys)).stream()
                         .allMatch(fragment ->
@@ -221,18 +219,17 @@ final class WrittenText {
     }
 
     private IdList removeUnseenKeys(IdList ids, Action action, boolean includesLateKeys) {
-        var kept = new IdList.Builder();
+        var kept = new IdList.Builder(ids.getRunCount());
         for (int run = 0; run < ids.getRunCount(); run++) {
-            Edit origin = window.findEdit(Window.getOriginSeq(ids.getRunStart(run)));
+            long originSeq = Window.getOriginSeq(ids.getRunStart(run));
+            Edit origin = originSeq > action.seenSeq() ? window.findEdit(originSeq) : null;
             boolean isUnseenKey = origin != null
                     && origin.isTyping
-                    && origin.seq > action.seenSeq()
                     && origin.client != action.edit().client
                     && (includesLateKeys || isOnline(action, origin));
             boolean isRemoved = origin != null
                     && isUnseenKey
-                    && (origin.insertedText.indexOf('\n') < 0
-                            || !hasNewline(ids.getRunStart(run), ids.getRunEnd(run), action));
+                    && (!origin.insertsNewline || !hasNewline(ids.getRunStart(run), ids.getRunEnd(run), action));
             kept.addRun(ids.getRunStart(run), isRemoved ? ids.getRunStart(run) : ids.getRunEnd(run));
         }
         window.work.addUnits(ids.getRunCount() / 4);
@@ -241,7 +238,7 @@ final class WrittenText {
 
     /** Returns whether both were made online, and the author of {@code action} has just received keys from the caret of {@code key}, or is about to. */
     private static boolean isOnline(Action action, Edit key) {
-        if (action.isOffline() || (key.action != null && key.action.isOffline())) {
+        if (action.edit().isOffline || key.isOffline) {
             return false;
         }
         return (key.firstKeySeq <= action.screenSeq() && action.seenSeq() < action.screenSeq())
@@ -304,13 +301,13 @@ final class WrittenText {
                 && !wasAtDeletion(fragment)) {
             return true;
         }
-        if (seenHashes == null) {
-            Edit edit = hunk.getEdit();
-            seenHashes = listScreenHashes(ids -> window.selectSeen(ids, edit, hunk.action.seenSeq()));
+        if (seenViews.isEmpty()) {
             // Text that others have cut and pasted since may have been at this position all along.
-            seenHashes.retainAll(listScreenHashes(this::removeUnseenOrigins));
+            seenViews = List.of(
+                    listScreenHashes(ids -> window.selectSeen(ids, hunk.getEdit(), hunk.action.seenSeq())),
+                    listScreenHashes(this::removeUnseenOrigins));
         }
-        return !seenHashes.contains(fragment.hash());
+        return !seenViews.stream().allMatch(hashes -> hashes.contains(fragment.hash()));
     }
 
     /** Returns whether the returning text was in {@code triple} before its deletion. No screen shows what others have deleted beside it since. */
@@ -322,10 +319,10 @@ final class WrittenText {
         }
         var reader = new Fragments(window, hunk.action.readableSeq());
         int index = removal.getIndex(returned.getFirstId());
-        return IntStream.of(index, index + 1)
-                .mapToObj(end -> reader.listFragments(window.getVersion(removal.seq() - 1), end, false))
-                .flatMap(List::stream)
-                .anyMatch(fragment -> fragment.hash() == triple.hash());
+        var hashes = new LongSet();
+        reader.addHashes(window.getVersion(removal.seq() - 1), index, null, hashes);
+        reader.addHashes(window.getVersion(removal.seq() - 1), index + 1, null, hashes);
+        return hashes.contains(triple.hash());
     }
 
     private IdList removeUnseenOrigins(IdList ids) {
@@ -365,16 +362,11 @@ final class WrittenText {
     }
 
     /** Returns the fragments around the hunk on its screen, of the characters that {@code filter} keeps. */
-    private Set<Long> listScreenHashes(@Nullable UnaryOperator<IdList> filter) {
-        Edit edit = hunk.getEdit();
-        Set<Long> hashes = new HashSet<>();
+    private LongSet listScreenHashes(@Nullable UnaryOperator<IdList> filter) {
+        var hashes = new LongSet();
         var reader = new Fragments(window, hunk.action.readableSeq());
-        IdRope screen = window.getScreen(edit);
         for (int index : listEnds(hunk.screenIndex, hunk.screenIndex + hunk.inserted.getLength())) {
-            (filter != null
-                            ? reader.listFragments(screen, index, true, filter)
-                            : reader.listFragments(screen, index, true))
-                    .forEach(fragment -> hashes.add(fragment.hash()));
+            reader.addHashes(window.getScreen(hunk.getEdit()), index, filter, hashes);
         }
         return hashes;
     }
@@ -435,31 +427,20 @@ final class WrittenText {
             long readableSeq,
             @Nullable UnaryOperator<IdList> filter) {
         var reader = new Fragments(window, readableSeq);
-        Set<Long> knownHashes = new HashSet<>();
-        Set<Integer> baseIndexes = new LinkedHashSet<>();
+        var baseIndexes = new LongSet();
+        var knownHashes = new LongSet();
         for (int index : listEnds(start, end)) {
             for (Change change : Change.listNearChanges(changes, index, WordBoundaries.CONTEXT_LENGTH)) {
-                if (!change.isFormat()) {
-                    baseIndexes.add(change.index());
-                    baseIndexes.add(change.getEndIndex());
+                for (int baseIndex : listEnds(change.index(), change.getEndIndex())) {
+                    if (!change.isFormat() && baseIndexes.add(baseIndex)) {
+                        reader.addHashes(before, baseIndex, filter, knownHashes);
+                    }
                 }
             }
-        }
-        for (int index : baseIndexes) {
-            (filter == null
-                            ? reader.listFragments(before, index, true)
-                            : reader.listFragments(before, index, true, filter))
-                    .forEach(fragment -> knownHashes.add(fragment.hash()));
         }
         List<Fragment> created = new ArrayList<>();
         for (int index : listEnds(start, end)) {
-            for (Fragment fragment : filter == null
-                    ? reader.listFragments(after, index, false)
-                    : reader.listFragments(after, index, false, filter)) {
-                if (knownHashes.add(fragment.hash())) {
-                    created.add(fragment);
-                }
-            }
+            reader.addNewFragments(after, index, filter, knownHashes, created);
         }
         return created;
     }
