@@ -26,9 +26,10 @@ final class ActionReader {
 
     /**
      * @param screen before the edit
-     * @param isKnown false if the hunks are those of the logged entry, or concurrent entries precede the window
+     * @param hasScreen false if the hunks are those of the logged entry
+     * @param isKnown whether it {@code hasScreen}, and no concurrent entry precedes the window
      */
-    record DeclaredAction(Action action, IdRope screen, List<Hunk> hunks, boolean isKnown) {}
+    record DeclaredAction(Action action, IdRope screen, List<Hunk> hunks, boolean hasScreen, boolean isKnown) {}
 
     private final Window window;
     private final Screens screens;
@@ -139,7 +140,7 @@ final class ActionReader {
         screens.skipEdit(edit);
         screen = window.getVersion(edit.seq - 1);
         result = Objects.requireNonNull(readOutline(edit, declaration, screen, edit.delta));
-        return new DeclaredAction(result.action, screen, result.hunks, false);
+        return new DeclaredAction(result.action, screen, result.hunks, false, false);
     }
 
     /** Returns the logged edits that the originals of {@code logged} declare on an earlier screen than before. */
@@ -161,7 +162,7 @@ final class ActionReader {
                 Action known = edit == null ? null : edit.action;
                 if (edit != null && known != null && baseSeq < window.baseSeq) {
                     if (uncheckedEdits.add(edit)) {
-                        actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.getHunks(), false));
+                        actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.getHunks(), false, false));
                     }
                     continue;
                 }
@@ -254,7 +255,7 @@ final class ActionReader {
         recordTyping(
                 action, references.sources().isEmpty() && hunks.size() == 1 ? hunks.get(0).screenEnds : IdList.EMPTY);
         setHunks(action, hunks);
-        return new DeclaredAction(action, screen, hunks, action.seenSeq() >= window.baseSeq);
+        return new DeclaredAction(action, screen, hunks, true, action.seenSeq() >= window.baseSeq);
     }
 
     private Action createAction(

@@ -106,19 +106,18 @@ final class EditChecker {
                 && logged.originals().isEmpty();
         boolean isPlain = isLocal
                 && sources.isEmpty()
-                && derivedCopies.isEmpty()
                 && !edit.isRepair()
                 && references.isEmpty()
                 && !declaration.isUndo()
                 && actions.hasDeclaredShape(edit, declaration);
-        DeclaredAction action = readAction(logged, raiseSeenSeq(declaration, edit), isPlain, mode);
+        DeclaredAction action = readAction(logged, raiseSeenSeq(declaration, edit), isPlain, !derivedCopies.isEmpty(), mode);
         if (!sources.isEmpty()) {
             distantEdits.addReturn();
         }
         // The log lacks the part of a format that another client has set first.
         boolean isInExtent =
                 isPlain || (action != null && action.hunks().stream().allMatch(hunk -> hunk.formatted.isEmpty()));
-        distantEdits.addEntry(edit, isLocal && isInExtent && (action == null || action.isKnown()));
+        distantEdits.addEntry(edit, isLocal && isInExtent && (action == null || action.hasScreen()));
         if (action == null) {
             return;
         }
@@ -149,25 +148,28 @@ final class EditChecker {
      * Reads the head entry, and the deferred ones that it can meet. Returns null if it can change no dispute, and is deferred too.
      *
      * @param isPlain whether it touches only the words at its logged changes
+     * @param isCopy whether it inherits disputes
      */
     private @Nullable DeclaredAction readAction(
-            LoggedEdit logged, Declaration declaration, boolean isPlain, Mode mode) {
+            LoggedEdit logged, Declaration declaration, boolean isPlain, boolean isCopy, Mode mode) {
         Edit edit = window.getEdit(logged.seq());
         long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
         long seenSeq = Math.min(declaration.seenSeq(), screenSeq);
-        edit.isDistant = skipsDistantEdits && isPlain && distantEdits.isDistant(edit, screenSeq, seenSeq);
+        // A replay finds no collisions, and needs only the hunks, which follow from the screen.
+        edit.isDistant = skipsDistantEdits && isPlain && !isCopy
+                && distantEdits.isDistant(edit, screenSeq, mode == Mode.CHECK ? seenSeq : screenSeq);
         if (edit.isDistant) {
             Action action = actions.readDistantAction(edit, declaration);
             if (mode == Mode.CHECK && mayChangeDispute(action)) {
-                return new DeclaredAction(action, window.getVersion(edit.seq - 1), edit.getHunks(), true);
+                return new DeclaredAction(action, window.getVersion(edit.seq - 1), edit.getHunks(), true, true);
             }
             dismissals.redoChoice(action);
             distantEdits.deferEdit(edit);
             return null;
         }
-        if (isPlain) {
+        if (isPlain && mode == Mode.CHECK) {
             distantEdits.addNearEdits(edit, screenSeq, seenSeq);
-        } else {
+        } else if (!isPlain && (mode != Mode.REPLAY || !logged.originals().isEmpty())) {
             long oldestSeq =
                     logged.originals().stream().mapToLong(Original::baseSeq).reduce(seenSeq, Math::min);
             distantEdits.addEditsAfter(edit.isRepair() ? 0 : oldestSeq);
