@@ -162,7 +162,8 @@ final class ActionReader {
                 Action known = edit == null ? null : edit.action;
                 if (edit != null && known != null && baseSeq < window.baseSeq) {
                     if (uncheckedEdits.add(edit)) {
-                        actions.add(new DeclaredAction(known, window.getVersion(edit.seq - 1), edit.getHunks(), false, false));
+                        actions.add(new DeclaredAction(
+                                known, window.getVersion(edit.seq - 1), edit.getHunks(), false, false));
                     }
                     continue;
                 }

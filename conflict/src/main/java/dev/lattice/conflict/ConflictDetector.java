@@ -34,7 +34,6 @@ public final class ConflictDetector {
     /** Entries before the oldest named version, from which the screens of concurrent edits are rebuilt. */
     private static final int REPLAY_MARGIN_COUNT = 128;
 
-    private static final long MAX_WINDOW_GROWTH_BYTES = 64 << 20;
     private static final int BATCH_SIZE = 4096;
 
     /** An edit of {@code user} that deletes a second copy. */
@@ -44,6 +43,13 @@ public final class ConflictDetector {
     private final int maxReplayCount;
     private final int replayMarginCount;
     private EditChecker checker;
+    /** Has a shorter window and no disputes. See {@link #trimWindow}. */
+    private @Nullable EditChecker nextChecker;
+    /** The entries that {@link #nextChecker} needs for edits like those since its start. */
+    private long minEntryCount;
+    /** Only a test changes this. */
+    long maxGrowthBytes = 64 << 20;
+
     private DisputeStore store;
 
     /** The duplicates of the entries through this one have been returned, or belong to an earlier detector. */
@@ -59,7 +65,7 @@ public final class ConflictDetector {
         this.replayMarginCount = replayMarginCount;
         repairedSeq = seq;
         coveredSeq = seq;
-        checker = new EditChecker(new Window(seq, log.readContent(seq), work), 0);
+        checker = new EditChecker(new Window(seq, log.readContent(seq), work));
         checker.forgottenSeq = checkpoint.forgottenSeq();
         store = new DisputeStore(checker, checkpoint);
     }
@@ -92,11 +98,7 @@ public final class ConflictDetector {
             List<LoggedEdit> batch = new ArrayList<>();
             log.visitEdits(getSeq(), Math.min(lastSeq, getSeq() + BATCH_SIZE), batch::add);
             long oldestSeq = batch.stream().mapToLong(this::findOldestSeq).min().orElseThrow();
-            if (checker.estimateHeapBytes() > 2 * replayedHeapBytes + MAX_WINDOW_GROWTH_BYTES) {
-                // The next batches reach about as far back, and one that reaches further would double the window.
-                long marginCount = oldestSeq == getSeq() ? 0 : replayMarginCount + (getSeq() - oldestSeq) / 4;
-                replayWindow(log, Math.max(1, Math.max(oldestSeq - marginCount, getSeq() - maxReplayCount)));
-            }
+            trimWindow(oldestSeq);
             extendWindow(log, oldestSeq);
             for (LoggedEdit edit : batch) {
                 resolveConcurrentSources(log, edit);
@@ -104,10 +106,40 @@ public final class ConflictDetector {
                     resolveUndeclaredMoves(log, edit);
                 }
                 checker.applyEdit(edit, Mode.CHECK);
+                if (nextChecker != null) {
+                    nextChecker.applyEdit(edit, Mode.REPLAY);
+                }
                 if (!edit.originals().isEmpty()) {
                     store.clearWordingCache();
                 }
             }
+        }
+    }
+
+    /**
+     * Replaces a window that has grown large. The next one starts at the head and follows the entries, until it has the versions that
+     * they name. A replay of those at once would delay a round by hundreds of milliseconds.
+     *
+     * @param oldestSeq the oldest version that the next batch names
+     */
+    private void trimWindow(long oldestSeq) {
+        if (nextChecker == null && checker.estimateHeapBytes() > replayedHeapBytes + maxGrowthBytes) {
+            nextChecker = new EditChecker(new Window(getSeq(), checker.window.content.createSnapshot(), work));
+            minEntryCount = 0;
+        }
+        if (nextChecker == null) {
+            return;
+        }
+        // The next batches reach about as far back, and one that reaches further would double the window.
+        long entryCount = oldestSeq == getSeq() ? 0 : replayMarginCount + (getSeq() - oldestSeq) * 5 / 4;
+        minEntryCount = Math.max(minEntryCount, Math.min(entryCount, MAX_INDIRECT_REPLAY_COUNT));
+        if (nextChecker.estimateHeapBytes() < 2 * maxGrowthBytes) {
+            entryCount = Math.max(entryCount, minEntryCount);
+        }
+        if (getSeq() - nextChecker.window.baseSeq >= Math.min(entryCount, maxReplayCount)
+                && !checker.repairs.hasDuplicates()) {
+            replaceChecker(nextChecker, createCheckpoint());
+            nextChecker = null;
         }
     }
 
@@ -155,6 +187,7 @@ public final class ConflictDetector {
     private void resolveUndeclaredMoves(EditLog log, LoggedEdit edit) {
         long minSeq = edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT);
         if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH) {
+            minEntryCount = MAX_INDIRECT_REPLAY_COUNT;
             extendWindow(log, store.findOldestDeletionSeq(log, edit, minSeq));
         }
         extendWindow(log, Math.max(Math.max(1, minSeq), checker.moves.findOldestCopySeq(edit.delta())));
@@ -194,18 +227,23 @@ public final class ConflictDetector {
         long seq = getSeq();
         Checkpoint checkpoint = createCheckpoint();
         Document content = baseSeq == seq ? checker.window.content : log.readContent(baseSeq);
-        var replay = new EditChecker(new Window(baseSeq, content, work), getRevision());
+        var replay = new EditChecker(new Window(baseSeq, content, work));
         if (baseSeq < seq) {
             log.visitEdits(
                     baseSeq,
                     seq,
                     edit -> replay.applyEdit(edit, edit.seq() > repairedSeq ? Mode.FIND_DUPLICATES : Mode.REPLAY));
         }
+        replaceChecker(replay, checkpoint);
+    }
+
+    private void replaceChecker(EditChecker replay, Checkpoint checkpoint) {
+        replay.disputes.setRevision(getRevision());
         replay.forgottenSeq = checkpoint.forgottenSeq();
         checker = replay;
         store = new DisputeStore(replay, checkpoint);
         replayedHeapBytes = replay.estimateHeapBytes();
-        coveredSeq = baseSeq;
+        coveredSeq = replay.window.baseSeq;
     }
 
     /** Returns the conflicts of version {@link #getSeq}, in order. A conflict gets a new ID when a later dispute joins it. */
@@ -287,6 +325,6 @@ public final class ConflictDetector {
     }
 
     public long estimateHeapBytes() {
-        return checker.estimateHeapBytes();
+        return checker.estimateHeapBytes() + (nextChecker == null ? 0 : nextChecker.estimateHeapBytes());
     }
 }

@@ -22,9 +22,8 @@ final class Disputes {
     private long nextLabel;
     private long revision;
 
-    Disputes(Window window, long revision) {
+    Disputes(Window window) {
         this.window = window;
-        this.revision = revision;
         runs = new IdMap<>(window.work);
         copyOffsets = new IdMap<>(window.work);
         endedFaults = new EndedFaults(window);
@@ -33,6 +32,10 @@ final class Disputes {
 
     long getRevision() {
         return revision;
+    }
+
+    void setRevision(long revision) {
+        this.revision = revision;
     }
 
     boolean isEmpty() {

@@ -53,9 +53,9 @@ final class EditChecker {
     /** Only a test that compares the results turns this off. */
     boolean skipsDistantEdits = true;
 
-    EditChecker(Window window, long revision) {
+    EditChecker(Window window) {
         this.window = window;
-        disputes = new Disputes(window, revision);
+        disputes = new Disputes(window);
         repairs = new Repairs(window);
         actions = new ActionReader(window);
         moves = new UndeclaredMoves(window, disputes);
@@ -110,7 +110,8 @@ final class EditChecker {
                 && references.isEmpty()
                 && !declaration.isUndo()
                 && actions.hasDeclaredShape(edit, declaration);
-        DeclaredAction action = readAction(logged, raiseSeenSeq(declaration, edit), isPlain, !derivedCopies.isEmpty(), mode);
+        DeclaredAction action =
+                readAction(logged, raiseSeenSeq(declaration, edit), isPlain, !derivedCopies.isEmpty(), mode);
         if (!sources.isEmpty()) {
             distantEdits.addReturn();
         }
@@ -156,7 +157,9 @@ final class EditChecker {
         long screenSeq = Math.min(declaration.screenSeq(), edit.seq - 1);
         long seenSeq = Math.min(declaration.seenSeq(), screenSeq);
         // A replay finds no collisions, and needs only the hunks, which follow from the screen.
-        edit.isDistant = skipsDistantEdits && isPlain && !isCopy
+        edit.isDistant = skipsDistantEdits
+                && isPlain
+                && !isCopy
                 && distantEdits.isDistant(edit, screenSeq, mode == Mode.CHECK ? seenSeq : screenSeq);
         if (edit.isDistant) {
             Action action = actions.readDistantAction(edit, declaration);

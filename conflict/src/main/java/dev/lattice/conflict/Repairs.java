@@ -22,6 +22,10 @@ final class Repairs {
         this.window = window;
     }
 
+    boolean hasDuplicates() {
+        return !duplicates.isEmpty();
+    }
+
     /** Returns the duplicate that {@code hunk} of the head entry has made, if any, and queues its repair. */
     @Nullable
     Duplicate findDuplicate(Hunk hunk, List<Repetition> repetitions, List<Collision> collisions) {

@@ -130,6 +130,30 @@ class DetectorLimitsTest {
     }
 
     @Test
+    void replacesTheWindowOfABusyRoomWithoutAReplayOrADifference() {
+        MemoryLog log = Room.createLog(8, 3000, 100, 3);
+        ConflictDetector trimmed = ConflictDetector.create(log, 1);
+        trimmed.maxGrowthBytes = 1 << 20;
+        ConflictDetector whole = ConflictDetector.create(log, 1);
+        for (long seq = 21; seq <= log.getHeadSeq(); seq += 20) {
+            whole.advanceTo(log, seq);
+            log.visitedCount = 0;
+
+            trimmed.advanceTo(log, seq);
+
+            assertThat(log.visitedCount).as("seq=%d", seq).isEqualTo(20);
+            assertThat(trimmed.listConflicts())
+                    .extracting(conflict -> List.of(conflict.id(), conflict.start(), conflict.end()))
+                    .isEqualTo(whole.listConflicts().stream()
+                            .map(conflict -> List.of(conflict.id(), conflict.start(), conflict.end()))
+                            .toList());
+        }
+
+        assertThat(whole.listConflicts()).isNotEmpty();
+        assertThat(trimmed.estimateHeapBytes()).isLessThan(whole.estimateHeapBytes() / 2);
+    }
+
+    @Test
     void joinsTheNearestConflictsBeyondTheLimitAndRestoresThemWithoutAReplay() {
         int markCount = 3000;
         var log = new MemoryLog("due and ".repeat(markCount) + "\n");

@@ -51,7 +51,7 @@ class DistantEditsTest {
     }
 
     private static EditChecker createChecker(MemoryLog log, boolean skipsDistantEdits) {
-        var checker = new EditChecker(new Window(1, log.readContent(1), new WorkCounter()), 0);
+        var checker = new EditChecker(new Window(1, log.readContent(1), new WorkCounter()));
         checker.skipsDistantEdits = skipsDistantEdits;
         return checker;
     }

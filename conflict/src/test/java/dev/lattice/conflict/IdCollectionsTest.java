@@ -6,9 +6,11 @@ import dev.lattice.ot.Delta;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +41,27 @@ class IdCollectionsTest {
                     .isEqualTo(expected.subList(start, Math.min(expected.size(), index + 40)));
         }
         assertThat(toList(rope.slice(0, Integer.MAX_VALUE))).isEqualTo(expected);
+    }
+
+    @Test
+    void deepRopeKeepsItsEarlierVersionsThroughLongDeletions() {
+        List<Long> expected = new ArrayList<>(List.of(0L));
+        IdRope rope = IdRope.fromRun(0, 1);
+        for (int step = 1; step <= 30_000; step++) {
+            int index = random.nextInt(expected.size());
+            rope = rope.applyDelta(Delta.insertAt(index, "x"), IdList.fromRun(2L * step, 1));
+            expected.add(index, 2L * step);
+            if (step % 2000 == 0) {
+                IdRope earlier = rope;
+                List<Long> earlierIds = List.copyOf(expected);
+                int deleteCount = 1 + random.nextInt(expected.size() - 1 - index);
+                rope = rope.applyDelta(Delta.deleteAt(index, deleteCount), IdList.EMPTY);
+                expected.subList(index, index + deleteCount).clear();
+
+                assertThat(toList(rope.slice(0, Integer.MAX_VALUE))).isEqualTo(expected);
+                assertThat(toList(earlier.slice(0, Integer.MAX_VALUE))).isEqualTo(earlierIds);
+            }
+        }
     }
 
     @Test
@@ -76,6 +99,34 @@ class IdCollectionsTest {
 
             assertThat(actual).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void mapOfManyEntriesAndLongInsertsEqualsAMapOfSingleIds() {
+        TreeMap<Long, Integer> expected = new TreeMap<>();
+        var map = new IdMap<Integer>(new WorkCounter());
+        for (int step = 0; step < 20_000; step++) {
+            boolean isLongInsert = random.nextBoolean();
+            long startId = isLongInsert
+                    ? Window.createId(5000, random.nextInt(3000))
+                    : Window.createId(5001 + random.nextInt(-step / 5 - 1, step / 5 + 1), random.nextInt(8) / 7);
+            IdList ids = IdList.fromRun(startId, 1 + random.nextInt(!isLongInsert ? 2 : step % 500 == 0 ? 1000 : 4));
+            Integer value = random.nextInt(3) == 0 ? null : step;
+            assertThat(map.hasValue(ids, any -> true))
+                    .isEqualTo(toList(ids).stream().anyMatch(expected::containsKey));
+            assertThat(map.get(startId)).isEqualTo(expected.get(startId));
+            map.updateRuns(ids, (start, end, old) -> value);
+            toList(ids).forEach(id -> expected.compute(id, (key, old) -> value));
+        }
+        Map<Long, Integer> actual = new LinkedHashMap<>();
+        int[] runCount = {0};
+        map.visitAll((startId, endId, value) -> {
+            runCount[0]++;
+            LongStream.range(startId, endId).forEach(id -> actual.put(id, value));
+        });
+
+        assertThat(List.copyOf(actual.entrySet())).isEqualTo(List.copyOf(expected.entrySet()));
+        assertThat(map.getRunCount()).isEqualTo(runCount[0]);
     }
 
     private IdList drawIds() {

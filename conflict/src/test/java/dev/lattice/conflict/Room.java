@@ -10,6 +10,11 @@ final class Room {
 
     /** Most keys insert. One in ten is a Backspace, and while the text is longer than at first, one in five deletes a random word. */
     static MemoryLog createLog(int typistCount, int characterCount, int durationSeconds) {
+        return createLog(typistCount, characterCount, durationSeconds, durationSeconds);
+    }
+
+    /** Each typist moves its caret every {@code runSeconds}, unless that is the whole duration. */
+    static MemoryLog createLog(int typistCount, int characterCount, int durationSeconds, int runSeconds) {
         var random = new SplittableRandom(1);
         var owner = new SimulatedOwner(Schedule.drawText(random, characterCount / 280, 60));
         owner.isChecked = false;
@@ -23,6 +28,9 @@ final class Room {
         while (owner.nowMillis < durationSeconds * 1000L) {
             Schedule.advanceTime(owner, editors, 50);
             for (SimulatedEditor editor : editors) {
+                if (runSeconds < durationSeconds && owner.nowMillis % (runSeconds * 1000L) == 0) {
+                    editor.moveCaret(random.nextInt(initialLength / 10));
+                }
                 if (random.nextInt(4) == 0) {
                     pressKey(editor, random, owner.log.getLength() > initialLength);
                 }
