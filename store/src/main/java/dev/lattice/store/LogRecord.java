@@ -320,6 +320,15 @@ public sealed interface LogRecord {
             this(documentId, seq, entry, Schema.INITIAL_VERSION, Originals.NONE);
         }
 
+        /** Returns the {@link #entry} of an encoded edit, without decoding the other fields. */
+        public static byte[] readEntry(byte[] payload) {
+            var reader = new ByteReader(payload);
+            reader.skipBytes(2);
+            reader.skipBytes(reader.readVarint32());
+            reader.readVarint();
+            return reader.readBytes();
+        }
+
         @Override
         public byte[] encode() {
             if (!provenance.isEmpty()) {

@@ -37,6 +37,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -233,9 +234,11 @@ final class ConflictWorker implements DocumentLog.Listener {
         if (checker != null && document.areEditsHeld()) {
             return TaskClass.LOOKUP;
         }
-        return runningQueries.isEmpty() && waitingQueries.isEmpty()
-                ? TaskClass.CONFLICT_CHECK
-                : TaskClass.CONFLICT_QUERY;
+        return isAwaited() ? TaskClass.CONFLICT_QUERY : TaskClass.CONFLICT_CHECK;
+    }
+
+    private boolean isAwaited() {
+        return !runningQueries.isEmpty() || !waitingQueries.isEmpty();
     }
 
     private void checkNextBatch(ConflictChecker loaded, Round round) {
@@ -266,6 +269,14 @@ final class ConflictWorker implements DocumentLog.Listener {
         if (taskClass != TaskClass.LOOKUP) {
             // No edit waits for a slow task.
             document.releaseEdits();
+        }
+        if (!isAwaited() && document.getTasks().hasLoadBacklog()) {
+            // Marks may be late, but keystrokes may not.
+
+            loop.schedule(
+                    DEFERRAL_NANOS,
+                    () -> runTask(user, taskClass == TaskClass.COSTLY_CHECK ? taskClass : selectTaskClass(), task));
+            return;
         }
         document.getTasks().readCommitted(Job.createUnmetered(user), taskClass, task, Runnable::run, failure -> {
             if (failure.code() == ErrorCode.RATE_LIMITED) {

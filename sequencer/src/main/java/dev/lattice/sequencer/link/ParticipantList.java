@@ -53,6 +53,9 @@ final class ParticipantList {
         boolean needsReport;
         EventLoop.@Nullable Timer removalTimer;
 
+        /** Null after a change. Every newcomer gets the list, and in most documents nobody moves between two of them. */
+        byte @Nullable [] encoded;
+
         Member(Participant.Key key, long authorHash) {
             this.key = key;
             this.authorHash = authorHash;
@@ -185,6 +188,7 @@ final class ParticipantList {
         }
         Selection selection = history.advanceSelection(reported, member.authorHash);
         advanceSelection(member);
+        member.encoded = member.needsReport ? null : member.encoded;
         member.needsReport = selection.seq() < getSeq();
         // This drops the keepalives and introductions of clients that still send them.
         if (member.needsReport
@@ -230,6 +234,7 @@ final class ParticipantList {
     }
 
     private void markChanged(Member member) {
+        member.encoded = null;
         if (unlistedMembers.contains(member)) {
             return;
         }
@@ -265,14 +270,21 @@ final class ParticipantList {
     }
 
     private void advanceSelection(Member member) {
-        member.selection = history.advanceSelection(member.selection, member.authorHash);
+        Selection selection = history.advanceSelection(member.selection, member.authorHash);
+        if (!selection.equals(member.selection)) {
+            member.selection = selection;
+            member.encoded = null;
+        }
     }
 
     private byte[] encodeMember(Member member) {
         advanceSelection(member);
+        if (member.encoded != null) {
+            return member.encoded;
+        }
         Selection selection = member.selection;
         boolean isPresent = members.get(member.key) == member;
-        return new Participant(
+        member.encoded = new Participant(
                         member.key.user(),
                         member.key.clientId(),
                         member.name,
@@ -282,5 +294,6 @@ final class ParticipantList {
                         selection.head(),
                         member.needsReport)
                 .toBytes();
+        return member.encoded;
     }
 }

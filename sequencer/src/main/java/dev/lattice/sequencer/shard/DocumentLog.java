@@ -372,15 +372,15 @@ public final class DocumentLog {
         if (committedHead != null && !restoring) {
             return new CatalogScan.RecentDocument(documentId, committedHead, List.of());
         }
-        List<LogRecord> records = overlay.copyRecords();
+        List<LogRecord> records = overlay.copyRecords().get();
         return records.stream().anyMatch(LogRecord.Restoration.class::isInstance)
                 ? null
                 : new CatalogScan.RecentDocument(documentId, null, records);
     }
 
     /** Adds a record that an earlier owner appended. Called before the document is opened. */
-    void inheritRecord(LogRecord record) {
-        overlay.addRecord(record);
+    void inheritRecord(LogRecord record, byte[] payload) {
+        overlay.addRecord(record, payload);
         lastRestorationAppended |= isLastRestoration(record);
     }
 
@@ -389,8 +389,8 @@ public final class DocumentLog {
     }
 
     /** Returns whether this is the first commit since {@link #announceCommit}. */
-    boolean commitRecord(LogRecord record) {
-        overlay.addRecord(record);
+    boolean commitRecord(LogRecord record, byte[] payload) {
+        overlay.addRecord(record, payload);
         committedHead = getCommittedHead().applyRecord(record);
         uncommittedCount--;
         if (record instanceof LogRecord.Numbered numbered) {

@@ -67,7 +67,7 @@ public final class DocumentTasks {
         readStore(
                 Job.createUnmetered(Job.NO_USER),
                 TaskClass.LOOKUP,
-                List.of(),
+                List::of,
                 reader -> reader.readStoredClient(client),
                 onSuccess,
                 onFailure);
@@ -94,6 +94,12 @@ public final class DocumentTasks {
                         onFailure));
     }
 
+    /** Returns whether this node has a backlog of the reads for which opens and keystrokes wait, as after an owner change. */
+    public boolean hasLoadBacklog() {
+        return shard.node.getTaskQueue(TaskClass.SEQUENCING).permits().getWaitingCount() > 0
+                || !shard.node.getTaskQueue(TaskClass.LOOKUP).permits().hasSpareCapacity();
+    }
+
     boolean isIdle() {
         return operationCount == 0;
     }
@@ -116,14 +122,14 @@ public final class DocumentTasks {
     private <T> void readStore(
             Job job,
             TaskClass taskClass,
-            List<LogRecord> records,
+            Supplier<List<LogRecord>> records,
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
         runInBackground(
                 job,
                 taskClass,
-                () -> shard.store.runQuery(job, taskClass, document.getDocumentId(), records, query),
+                () -> shard.store.runQuery(job, taskClass, document.getDocumentId(), records.get(), query),
                 onSuccess,
                 onFailure);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One shard during one epoch. Routes the log's commit and apply positions to the documents that they affect. */
@@ -18,7 +19,8 @@ final class ServedShard {
     private static final long ANNOUNCEMENT_PERIOD_NANOS =
             TimeUnit.MILLISECONDS.toNanos(OwnerMessage.DocumentChanged.PERIOD_MILLIS);
 
-    private record AppendedRecord(long index, DocumentLog document, LogRecord record, long appendedAtNanos) {}
+    private record AppendedRecord(
+            long index, DocumentLog document, LogRecord record, byte[] payload, long appendedAtNanos) {}
 
     final ServedShards node;
     final int shard;
@@ -30,7 +32,10 @@ final class ServedShard {
 
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
-    private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
+    /** The document and the log index of each unapplied record. */
+    private final ArrayDeque<DocumentLog> unappliedDocuments = new ArrayDeque<>();
+
+    private final LongArrayQueue unappliedIndexes = new LongArrayQueue();
     final long startNanos;
     private final Set<String> announcedDocumentIds = new HashSet<>();
     private final UploadSweeper uploadSweeper;
@@ -55,11 +60,12 @@ final class ServedShard {
         for (LogEntry entry : unappliedEntries) {
             LogRecord record = LogRecord.decode(entry.payload());
             DocumentLog document = getDocument(record.documentId());
-            document.inheritRecord(record);
+            document.inheritRecord(record, entry.payload());
             if (record.isChange()) {
                 recentChanges.recordChange(document, entry.index());
             }
-            unappliedRecords.add(new AppendedRecord(entry.index(), document, record, 0));
+            unappliedDocuments.add(document);
+            unappliedIndexes.addLong(entry.index());
         }
         // The previous owner may not have delivered these. The task runs after gateways have been sent the route.
         List<String> inheritedIds = documents.keySet().stream().sorted().toList();
@@ -84,8 +90,9 @@ final class ServedShard {
     }
 
     long appendRecord(DocumentLog document, LogRecord record) {
-        long index = node.log.append(shard, record.encode());
-        uncommittedRecords.add(new AppendedRecord(index, document, record, node.loop.getNanoTime()));
+        byte[] payload = record.encode();
+        long index = node.log.append(shard, payload);
+        uncommittedRecords.add(new AppendedRecord(index, document, record, payload, node.loop.getNanoTime()));
         return index;
     }
 
@@ -103,7 +110,8 @@ final class ServedShard {
         List<DocumentLog> changedDocuments = new ArrayList<>(1);
         while (!uncommittedRecords.isEmpty() && uncommittedRecords.element().index() <= commitIndex) {
             AppendedRecord appended = uncommittedRecords.remove();
-            unappliedRecords.add(appended);
+            unappliedDocuments.add(appended.document());
+            unappliedIndexes.addLong(appended.index());
             if (appended.record().isChange()) {
                 recentChanges.recordChange(appended.document(), appended.index());
                 if (!(appended.record() instanceof LogRecord.Edit)) {
@@ -111,7 +119,7 @@ final class ServedShard {
                 }
             }
             node.metrics.recordCommit(nowNanos - appended.appendedAtNanos());
-            if (appended.document().commitRecord(appended.record())) {
+            if (appended.document().commitRecord(appended.record(), appended.payload())) {
                 long appendNanos = appended.appendedAtNanos();
                 appended.document().replicationNanos =
                         nowNanos - appendNanos - node.stalls.getStallNanosSince(appendNanos, nowNanos);
@@ -131,8 +139,9 @@ final class ServedShard {
 
     void handleApply(long appliedIndex) {
         recentChanges.handleApply(appliedIndex);
-        while (!unappliedRecords.isEmpty() && unappliedRecords.element().index() <= appliedIndex) {
-            unappliedRecords.remove().document().dropAppliedRecord();
+        while (!unappliedIndexes.isEmpty() && unappliedIndexes.peekLong() <= appliedIndex) {
+            unappliedIndexes.removeLong();
+            unappliedDocuments.remove().dropAppliedRecord();
         }
     }
 
