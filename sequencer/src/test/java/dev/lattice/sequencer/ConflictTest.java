@@ -11,10 +11,12 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.ReadableVersions;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.sequencer.ConflictFixture.Channel;
 import dev.lattice.store.LogRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,25 @@ class ConflictTest {
         assertThat(fixture.log.listRecords())
                 .allMatch(record -> record instanceof LogRecord.Numbered
                         || (channel.featureLevel == 4 && record instanceof LogRecord.VersionName));
+    }
+
+    @Test
+    void defersChecksBehindLoadsUnlessARequestWaits() {
+        var fixture = new ConflictFixture("Pay 250 now");
+        fixture.replaceText("alice", 1, "now[]", ".");
+        fixture.replaceText("bob", 2, "now.[]", " ");
+        fixture.node.runForMillis(100);
+        fixture.node.disk.setMaxDelay(Duration.ofMillis(200));
+        for (int index = 0; index < 5000; index++) {
+            fixture.gateway.sendRequest("other-" + index, new DocumentRequest.ReadContent(0));
+        }
+
+        fixture.saveEdit("alice", 3, ConflictFixture.createReplacement(4, 3, "300"), References.NONE);
+        fixture.saveEdit("bob", 3, ConflictFixture.createReplacement(4, 3, "500"), References.NONE);
+        fixture.node.runForMillis(2000);
+
+        assertThat(fixture.node.getMetric("conflict.checks")).isZero();
+        assertThat(fixture.listConflicts("")).hasSize(1);
     }
 
     @Test
