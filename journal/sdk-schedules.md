@@ -138,7 +138,7 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 
 | Seeds | Cause | Rule |
 |---|---|---|
-| 1101796, 1201948 | A deletion ended a fault beside it, and its undo took that deletion for an earlier pending edit | The deletion of the returning text is never one |
+| 1101796, 1201948, 6203848 | A deletion ended a fault beside it, and its undo took that deletion for an earlier pending edit | The deletion of the returning text is never one |
 | 1200612 | Two hunks of an undo became one, because another user had moved the text between them. Only a hunk's ends were checked | Sources that were apart in their version are disputed where they meet |
 | 1002425 | After a failover, a stored wording was still offered although its text had been pasted elsewhere | It is withheld, as a wording from a screen is |
 | 1014068, 1211756 | A choice and a concurrent paste or undo both brought back cut text | The later one is marked |
@@ -146,7 +146,8 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 2101537 | An Enter had split the word of an undo, and was deleted with the first part | An undo does not write a word that such an insert has changed |
 | 3005613 | A format arrived after its text had been deleted and chosen again | It disputes the choice, as a deletion does |
 | 2201364, 3005464 | A restore or a choice joined two lines and ended their mark, while a concurrent Enter kept them apart | No dismissal covers those words |
-| 2107736, 5113792 | An undo ended at an unseen newline, and the text beyond that was deleted too | A triple of returning text and such a newline must have existed before the deletion |
+| 6205900 | A cut counted as reverted by its paste elsewhere, because the undo beside it had deleted its neighbor | Only a neighbor that was deleted before the paste excuses another position |
+| 2107736, 5113792, 6204533, 6213744, 6214128, 6306760 | An undo ended at an unseen newline, and the text beyond that was deleted too | `UndoneStep`: beside unseen text or an unseen deletion, an undo writes only the triples that existed before its step |
 | 3201005, 3302684 | A paste, or the undo of an earlier step, brought back text that a choice had deleted, and counted as having seen as much as that choice | Only the undo of the choice itself does |
 | 4204021, 5207620 | A fault ended and came back as a new one, so the restore of a version that had it ended it | A restore ends no mark that its version had. Failed: keeping the first version of a fault that an undo brings back, since an edit can also create it again |
 | 5108344, 5214101 | An undo happened to give a wording, and so counted as having seen everything up to its mark | It keeps its step's `seenSeq` |

@@ -141,6 +141,11 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
     ],
     "Endvalid",
   ],
+  [
+    "an undo beside text that another user has moved away",
+    ["alice [250|300]", "bob cut [r ]300", "bob paste []End", "alice undo"],
+    "fo250",
+  ],
   ["no undo before a line that another user has added", ["alice Terms[|!]", "bob ![|\nNew]", "alice undo"], null],
 ])("marks %s", async ([, steps, passage]) => {
   const scenario = await Scenario.open(TEXT);

@@ -67,10 +67,11 @@ final class EndedFaults {
                         hunk.inserted.concat(hunk.ends),
                         ended -> ended.firstSeq() <= lastSeq
                                 && sourceSeqs.getMin() < ended.seq()
-                                && (ended.seq() == removalSeq || !wasPending(ended.seq(), edit, sourceSeqs.getMin())),
+                                && !wasPending(ended.seq(), hunk, sourceSeqs.getMin()),
                         disputes);
             } else if (isUndo) {
-                long seq = findUndoneSeq(hunk);
+                Edit insertion = new UndoneStep(window, hunk).findInsertion();
+                long seq = insertion == null ? 0 : insertion.seq;
                 restoreFaults(
                         seq == 0 ? IdList.EMPTY : hunk.ends.concat(hunk.wordParts.subtract(hunk.ends)),
                         ended -> ended.firstSeq() < seq && seq <= ended.seq(),
@@ -92,26 +93,13 @@ final class EndedFaults {
         }
     }
 
-    /** Returns the first entry that inserted what {@code hunk} deletes, if all are of its client and follow its {@code seenSeq}, and otherwise 0. */
-    private long findUndoneSeq(Hunk hunk) {
-        long[] firstSeq = {hunk.removed.isEmpty() ? 0 : Long.MAX_VALUE};
-        window.removals.visitRuns(hunk.removed, (startId, endId, removal) -> {
-            Edit insertion = removal == null ? null : removal.earlierReturnEdit();
-            insertion = insertion == null ? window.findEdit(Window.getOriginSeq(startId)) : insertion;
-            boolean isUndone = insertion != null
-                    && insertion.client == hunk.getEdit().client
-                    && insertion.seq > hunk.action.seenSeq();
-            firstSeq[0] = insertion != null && isUndone ? Math.min(firstSeq[0], insertion.seq) : 0;
-        });
-        return firstSeq[0];
-    }
-
-    /** Returns whether the client of {@code edit} had made entry {@code seq} by the time that it displayed version {@code screenSeq}. */
-    private boolean wasPending(long seq, Edit edit, long screenSeq) {
+    /** Returns whether the client of {@code hunk} had made entry {@code seq} before it deleted the returning text from version {@code screenSeq}. */
+    private boolean wasPending(long seq, Hunk hunk, long screenSeq) {
         Edit entry = window.findEdit(seq);
         return entry != null
-                && entry.client == edit.client
+                && entry.client == hunk.getEdit().client
                 && entry.action != null
-                && entry.action.screenSeq() <= screenSeq;
+                && entry.action.screenSeq() <= screenSeq
+                && !entry.action.removed().overlaps(hunk.inserted);
     }
 }

@@ -201,9 +201,11 @@ final class Touches {
             return false;
         }
         Hunk insertion = window.findInsertion(id);
-        // If its neighbors were deleted too, it returns beside others.
+        // If its neighbors were deleted before that, it returns beside others.
         return insertion == null
-                || Arrays.stream(deletion.screenEnds.toArray()).anyMatch(endId -> window.removals.get(endId) != null)
+                || Arrays.stream(deletion.screenEnds.toArray())
+                        .mapToObj(window.removals::get)
+                        .anyMatch(removal -> removal != null && removal.seq() <= insertion.getEdit().seq)
                 || insertion.screenEnds.slice(0, 1).equals(deletion.screenEnds.slice(0, 1))
                 || insertion.screenEnds.slice(1, 2).equals(deletion.screenEnds.slice(1, 2));
     }

@@ -292,14 +292,16 @@ final class WrittenText {
                         && (!hunk.getEdit().isTyping
                                 || (hunk.inserted.isEmpty()
                                         && hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin))));
-        if (!hasUncheckedEnd || !adjoinsUnseenText(fragment)) {
-            return false;
-        }
+        boolean isAtUnseenText = hasUncheckedEnd && adjoinsUnseenText(fragment);
         if (hunk.action.isUndo()
                 && fragment.fault() == Dispute.UNWRITTEN_TRIPLE
-                && hunk.hasReturned()
-                && !wasAtDeletion(fragment)) {
+                && new UndoneStep(window, hunk)
+                        .hasNewTriple(
+                                fragment,
+                                isAtUnseenText || !found.unseenDeletions().isEmpty())) {
             return true;
+        } else if (!isAtUnseenText) {
+            return false;
         }
         if (seenViews.isEmpty()) {
             // Text that others have cut and pasted since may have been at this position all along.
@@ -308,21 +310,6 @@ final class WrittenText {
                     listScreenHashes(this::removeUnseenOrigins));
         }
         return !seenViews.stream().allMatch(hashes -> hashes.contains(fragment.hash()));
-    }
-
-    /** Returns whether the returning text was in {@code triple} before its deletion. No screen shows what others have deleted beside it since. */
-    private boolean wasAtDeletion(Fragment triple) {
-        IdList returned = triple.ids().intersect(hunk.inserted);
-        Removal removal = returned.isEmpty() ? null : window.removals.get(returned.getFirstId());
-        if (removal == null) {
-            return true;
-        }
-        var reader = new Fragments(window, hunk.action.readableSeq());
-        int index = removal.getIndex(returned.getFirstId());
-        var hashes = new LongSet();
-        reader.addHashes(window.getVersion(removal.seq() - 1), index, null, hashes);
-        reader.addHashes(window.getVersion(removal.seq() - 1), index + 1, null, hashes);
-        return hashes.contains(triple.hash());
     }
 
     private IdList removeUnseenOrigins(IdList ids) {
