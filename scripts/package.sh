@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes the release archive and the SDK's npm tarball to the directory $1 (default: dist).
+# Writes the release archive and the npm tarballs of the SDK and the editor to the directory $1 (default: dist).
 set -euo pipefail
 mkdir -p "${1:-dist}"
 output_directory=$(realpath "${1:-dist}")
@@ -12,5 +12,6 @@ mkdir "$staging_directory/$release_name"
 cp -R lattice conf lib deploy docs README.md CHANGELOG.md "$staging_directory/$release_name"
 tar -czf "$output_directory/$release_name.tar.gz" -C "$staging_directory" "$release_name"
 # ./lattice has built the SDK above.
-npm --prefix web pack --silent --ignore-scripts --workspace client --pack-destination "$output_directory" >/dev/null
+npm --prefix web run --silent build:library --workspace editor
+npm --prefix web pack --silent --ignore-scripts --workspaces --pack-destination "$output_directory" >/dev/null
 ls "$output_directory"/*gz

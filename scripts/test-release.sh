@@ -61,9 +61,10 @@ wait_for_response() {
 mkdir release
 tar -xzf archives/lattice-[0-9]*.tar.gz -C release --strip-components 1
 PATH=$work_directory/release:$PATH
-# The jar, its archive and the SDK share one version.
+# The jar, its archive, the SDK and the editor share one version.
 version=$(lattice --version | sed -E 's/^lattice ([0-9.]+)(\+[0-9a-f]+(-dirty)?)?$/\1/')
 ls "archives/lattice-$version.tar.gz" "archives/lattice-docs-client-$version.tgz"
+tar -tzf "archives/lattice-docs-editor-$version.tgz" package/lib/index.js package/src/styles/panels.css
 
 coordinator_ports=($((BASE_PORT + 20)) $((BASE_PORT + 24)) $((BASE_PORT + 28)))
 sequencer_ports=($((BASE_PORT + 10)) $((BASE_PORT + 11)) $((BASE_PORT + 12)))

@@ -20,14 +20,13 @@ export class InitialLoad {
     this.#timer = new Timer(runtime, () => this.#handleTimeout());
     this.#documentId = documentId;
     this.#timeoutMillis = timeoutMillis;
-    this.#timer.setDelay(timeoutMillis);
   }
 
   waitUntilLoaded(): Promise<void> {
     return this.#completion.promise;
   }
 
-  /** Restarts the timeout, because a part of the content has arrived. */
+  /** Starts the timeout anew, with the first attempt and with each part of the content. */
   handleProgress(): void {
     if (!this.#hasContent) this.#timer.setDelay(this.#timeoutMillis);
   }

@@ -135,7 +135,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   async load(): Promise<void> {
     const loading = (this.#loading = new InitialLoad(this.#platform, this.id, this.#settings.timeoutMillis));
     try {
-      this.#session.stream.connect();
+      this.#session.stream.connectInTurn(() => loading.handleProgress());
       await loading.waitUntilLoaded();
     } catch (error) {
       this.close();

@@ -1,6 +1,7 @@
 import { SUBPROTOCOL } from "../protocol/client-messages.js";
 import { IndexedDbStore } from "../storage/indexed-db-store.js";
 import { FallbackSocket } from "./fallback-socket.js";
+import { OpenQueue } from "./open-queue.js";
 import type { Platform, Socket, SocketListener } from "./platform.js";
 import { systemRuntime } from "./runtime.js";
 
@@ -42,6 +43,8 @@ function hasStalledHandshake(url: string): boolean {
 
 export const browserPlatform: Platform = {
   ...systemRuntime,
+  // A browser runs one handshake per address at a time anyway.
+  openQueue: new OpenQueue(systemRuntime, 1),
   openSocket: (url, listener, allowsFallback) =>
     allowsFallback
       ? new FallbackSocket(openWebSocket, url, listener, hasStalledHandshake(url))

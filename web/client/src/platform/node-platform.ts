@@ -1,6 +1,7 @@
 import WebSocket from "ws";
 import { SUBPROTOCOL } from "../protocol/client-messages.js";
 import { FallbackSocket } from "./fallback-socket.js";
+import { OpenQueue } from "./open-queue.js";
 import type { Platform, Socket, SocketListener } from "./platform.js";
 import { systemRuntime } from "./runtime.js";
 
@@ -19,6 +20,8 @@ function openWebSocket(url: string, listener: SocketListener): Socket {
 
 export const nodePlatform: Platform = {
   ...systemRuntime,
+  // Enough to fill a long round trip, and few enough that the event loop completes each in time.
+  openQueue: new OpenQueue(systemRuntime, 32),
   openSocket: (url, listener, allowsFallback) =>
     allowsFallback ? new FallbackSocket(openWebSocket, url, listener) : openWebSocket(url, listener),
   scheduleTask: (task) => setImmediate(task),

@@ -1,5 +1,6 @@
 import type { EncodedMessage } from "../protocol/client-messages.js";
 import type { EditStore } from "../storage/edit-store.js";
+import type { OpenQueue } from "./open-queue.js";
 import type { Runtime } from "./runtime.js";
 
 export interface SocketListener {
@@ -17,6 +18,8 @@ export interface Socket {
 
 /** What differs between browsers and Node.js. */
 export interface Platform extends Runtime {
+  /** Shared by all clients of a page or process. */
+  readonly openQueue?: OpenQueue;
   /** Calls `listener` only asynchronously. */
   openSocket(url: string, listener: SocketListener, allowsFallback: boolean): Socket;
   /** Runs `task` after pending input and output, without the minimum delay of a timer. */

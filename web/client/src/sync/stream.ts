@@ -44,6 +44,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   /** Null until the current connection has a slow edit. */
   #probe: GatewayProbe | null = null;
   #tokenExpiresAtMillis = 0;
+  #releaseOpenSlot: (() => void) | undefined;
 
   constructor(platform: Platform, settings: Settings, documentId: string, listener: StreamListener) {
     this.#returnTimer = new Timer(platform, () => this.#returnToPreferredGateway());
@@ -67,6 +68,16 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
     return this.#reason === "reconnect" || this.#reason === "leave";
   }
 
+  /** Like `connect`, once other documents have completed their first handshakes. Calls `onStart` then. */
+  connectInTurn(onStart: () => void): void {
+    const start = () => {
+      onStart();
+      this.connect();
+    };
+    if (this.#platform.openQueue) this.#releaseOpenSlot = this.#platform.openQueue.requestSlot(start);
+    else start();
+  }
+
   /** Starts opening a connection, unless that is in progress. The current connection serves until then. */
   connect(): void {
     if (this.#isLeaving && this.#race.attempts.length > 0) return;
@@ -75,6 +86,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   }
 
   disconnect(): void {
+    this.#releaseOpenSlot?.();
     this.#clearAttemptsIfEstablished();
     this.#current?.close();
     this.#current = this.#reason = null;
@@ -131,6 +143,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   }
 
   handleSocketOpen(connection: Connection): void {
+    this.#releaseOpenSlot?.();
     this.#race.handleUpgrade(connection);
   }
 
@@ -188,6 +201,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   }
 
   #handleAttemptFailure(connection: Connection, error: LatticeError, retryAfterMillis: number): void {
+    this.#releaseOpenSlot?.();
     if (this.#reason === "return") {
       this.#selector.handleReturnFailure();
       this.#stopRace();

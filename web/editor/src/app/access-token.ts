@@ -7,6 +7,7 @@ const VERIFY_TIMEOUT_MILLIS = 10_000;
 interface TokenClaims {
   readonly sub?: string;
   readonly doc?: string;
+  readonly docPrefix?: string;
   readonly role?: string;
   readonly exp?: number;
 }

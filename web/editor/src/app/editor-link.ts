@@ -8,7 +8,7 @@ export interface EditorLink {
   readonly token: string;
   /** Empty if the link names none. */
   readonly gatewayUrls: readonly string[];
-  /** The origin of the page that opened this one and renews its token. */
+  /** The origin of the page that opened or frames this one and renews its token. */
   readonly hostOrigin: string | null;
 }
 

@@ -78,11 +78,11 @@ async function openLinkedDocument(): Promise<void> {
     tokenRenewal = new TokenRenewal(context, token);
     if (isReadOnlyRole(context.liveDocument.role)) showStoredText(token, context.notices).catch(console.error);
   } catch (error) {
-    const { role, doc } = token.claims;
+    const { role, doc, docPrefix } = token.claims;
     const mayCreate = hasCode(error, "document_not_found") && !isReadOnlyRole(role);
     const notices = new NoticeList();
     const details: HTMLElement[] = [];
-    if (mayCreate && doc?.endsWith("*")) details.push(createNewDocumentButton(client, notices));
+    if (mayCreate && (doc === "*" || docPrefix !== undefined)) details.push(createNewDocumentButton(client, notices));
     if (mayCreate) details.push(createImportButton(client, notices, link.documentId));
     details.push(notices.element);
     if (hasCode(error, "token_expired") && (await hasStoredEdits(link.documentId))) {

@@ -15,9 +15,9 @@ function deliverToken(event: MessageEvent, onToken: TokenListener): void {
   if (type === TOKEN_TYPE && typeof token === "string") onToken(token);
 }
 
-/** Listens to the page that opened this one. Returns a function that asks it for a token, or null without a host. */
+/** Listens to the page that opened or frames this one. Returns a function that asks it for a token, or null without a host. */
 export function connectHostPage({ hostOrigin, documentId }: EditorLink, onToken: TokenListener): (() => void) | null {
-  const host = window.opener as Window | null;
+  const host = window.parent === window ? (window.opener as Window | null) : window.parent;
   if (hostOrigin === null || host === null) return null;
   window.addEventListener("message", (event) => {
     if (event.source === host && event.origin === hostOrigin) deliverToken(event, onToken);

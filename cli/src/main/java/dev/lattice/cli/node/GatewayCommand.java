@@ -94,6 +94,13 @@ public final class GatewayCommand implements Callable<Integer> {
     private List<String> allowedOrigins = new ArrayList<>();
 
     @Option(
+            names = "--frame-ancestors",
+            split = ",",
+            paramLabel = "ORIGIN",
+            description = "Web origins whose pages may frame the editor.")
+    private List<URI> frameAncestors = new ArrayList<>();
+
+    @Option(
             names = "--event-loops",
             defaultValue = "1",
             description = "Threads that serve connections; at most one per core.")
@@ -134,6 +141,7 @@ public final class GatewayCommand implements Callable<Integer> {
                 .eventLoopCount(eventLoopCount)
                 .gatewayUrls(gatewayUrls)
                 .allowedOrigins(allowedOrigins)
+                .frameAncestors(frameAncestors)
                 .userLimits(new UserLimits(maxUserConnections, maxUserEditRate));
         if (credentials != null) {
             config.clusterCredentials(credentials);

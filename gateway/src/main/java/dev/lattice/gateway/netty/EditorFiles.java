@@ -40,11 +40,13 @@ final class EditorFiles {
             "woff2", "font/woff2");
 
     private final String connectSources;
+    private final String frameAncestors;
     private final Map<String, ApiResponse> responses = new ConcurrentHashMap<>();
 
-    /** @param connectSources the value of the Content-Security-Policy directive {@code connect-src} */
-    EditorFiles(String connectSources) {
+    /** The parameters are the values of the Content-Security-Policy directives {@code connect-src} and {@code frame-ancestors}. */
+    EditorFiles(String connectSources, String frameAncestors) {
         this.connectSources = connectSources;
+        this.frameAncestors = frameAncestors;
     }
 
     /** Returns a file, or throws {@code NOT_FOUND}. May block. */
@@ -81,7 +83,7 @@ final class EditorFiles {
                         "Content-Security-Policy",
                         "default-src 'none'; script-src " + scriptSources + "; style-src " + styleSources
                                 + "; img-src 'self' data:; font-src 'self'; connect-src " + connectSources
-                                + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+                                + "; base-uri 'none'; form-action 'none'; frame-ancestors " + frameAncestors)
                 .withHeader("Referrer-Policy", "no-referrer");
     }
 

@@ -22,6 +22,7 @@ public record GatewayConfig(
         @Nullable TlsFiles tls,
         List<URI> gatewayUrls,
         List<String> allowedOrigins,
+        List<URI> frameAncestors,
         @Nullable Supplier<String> metricsSupplier,
         Duration drainDuration,
         Duration exchangeTimeout) {
@@ -61,6 +62,7 @@ public record GatewayConfig(
         private @Nullable TlsFiles tls;
         private List<URI> gatewayUrls = List.of();
         private List<String> allowedOrigins = List.of();
+        private List<URI> frameAncestors = List.of();
         private @Nullable Supplier<String> metricsSupplier;
         private Duration drainDuration = Duration.ofSeconds(3);
         private Duration exchangeTimeout = Duration.ofMinutes(2);
@@ -97,6 +99,12 @@ public record GatewayConfig(
         /** Other origins whose pages may use the gateway, or {@code *} for all. */
         public Builder allowedOrigins(List<String> value) {
             allowedOrigins = List.copyOf(value);
+            return this;
+        }
+
+        /** The origins whose pages may frame the editor. */
+        public Builder frameAncestors(List<URI> value) {
+            frameAncestors = List.copyOf(value);
             return this;
         }
 
@@ -148,6 +156,7 @@ public record GatewayConfig(
                     tls,
                     gatewayUrls,
                     allowedOrigins,
+                    frameAncestors,
                     metricsSupplier,
                     drainDuration,
                     exchangeTimeout);

@@ -135,7 +135,8 @@ public final class GatewayServer implements AutoCloseable {
                 config.settings().identity().gatewayId(),
                 this::isReady,
                 config.metricsSupplier(),
-                new EditorFiles(origins.getConnectSources()));
+                new EditorFiles(
+                        origins.getConnectSources(), OriginPolicy.formatFrameAncestors(config.frameAncestors())));
         for (int index = 0; index < config.eventLoopCount(); index++) {
             var loop = new NettyEventLoop("gateway-" + index);
             // Separate threads, so that a slow identity provider and a large document do not delay each other.

@@ -52,6 +52,13 @@ final class OriginPolicy {
         return connectSources;
     }
 
+    /** Returns the pages that the editor's Content-Security-Policy lets frame it. */
+    static String formatFrameAncestors(List<URI> origins) {
+        return origins.isEmpty()
+                ? "'none'"
+                : origins.stream().map(OriginPolicy::toOrigin).collect(Collectors.joining(" "));
+    }
+
     /** Returns the form that browsers send: lower case, without a default port or a path. */
     private static String toOrigin(URI url) {
         boolean isHttps = "https".equals(url.getScheme());
