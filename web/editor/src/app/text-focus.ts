@@ -3,8 +3,8 @@ import type { EditorView } from "prosemirror-view";
 /** Controls that a typed key would press or change. A dialog and the search manage their own focus. */
 const CONTROL_SELECTOR = ":is(button, select, input[type=checkbox]):not(dialog *, [role=search] *)";
 
-/** Ensures that only a user who has moved to a control with the keyboard operates it with the keyboard. */
-export function keepFocusInText(view: EditorView): void {
+/** Ensures that only a user who has moved to a control in `root` with the keyboard operates it with the keyboard. */
+export function keepFocusInText(view: EditorView, root: GlobalEventHandlers = document): void {
   let clickedControl: Element | null = null;
   const handleMouseDown = (event: MouseEvent) => {
     const target = event.target as Element;
@@ -22,6 +22,6 @@ export function keepFocusInText(view: EditorView): void {
     // The key's default action applies to the element that has the focus after this event.
     if (isTyping && (target as Element).matches(CONTROL_SELECTOR)) view.focus();
   };
-  document.addEventListener("mousedown", handleMouseDown);
-  document.addEventListener("keydown", handleKeyDown, { capture: true });
+  root.addEventListener("mousedown", handleMouseDown);
+  root.addEventListener("keydown", handleKeyDown, { capture: true });
 }

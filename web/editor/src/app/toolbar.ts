@@ -23,6 +23,7 @@ import {
   TOOLBAR_SHORTCUT,
 } from "./shortcuts-dialog.js";
 import { listInsertItems, listNumberingItems, listTableItems } from "./structure-menus.js";
+import { keepFocusInText } from "./text-focus.js";
 
 const BLOCK_LABELS: Record<BlockType, string> = {
   h1: "Heading 1",
@@ -175,6 +176,8 @@ function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], bi
     for (const candidate of elements) candidate.tabIndex = candidate === element ? 0 : -1;
   };
   setCurrentElement(currentElement);
+  // A page that embeds the toolbar has no such handler of its own.
+  keepFocusInText(view, toolbar);
   toolbar.addEventListener("focusin", ({ target }) => setCurrentElement(target as HTMLElement));
   toolbar.addEventListener("keydown", (event) => {
     const focusable = elements.filter((element) => !element.matches(":disabled"));
