@@ -199,6 +199,10 @@ it("gives the other side identical answers for documents that differ only in pri
     bea.undo();
     await bea.waitUntilSaved();
     answers.push(await sendRequest("sam", "POST", `${id}/comments`, { seq: 3, start: 0, end: 3, text: "Shared" }));
+    const readChanges = (cursor: string) =>
+      clients.sam.requestJson<{ changes: unknown[]; cursor: string }>(`/v1/changes?prefix=${id}&cursor=${cursor}`);
+    await expect.poll(() => readChanges("")).toMatchObject({ changes: [{ seq: 3 }] });
+    const { cursor } = await readChanges("");
     await changePrivately("Seller");
     for (const [method, subpath] of [
       ["DELETE", ""],
@@ -222,9 +226,10 @@ it("gives the other side identical answers for documents that differ only in pri
     ]) {
       answers.push(await sendRequest("sam", "GET", id + subpath));
     }
+    const catalog = [(await readChanges(cursor)).changes, await clients.sam.requestJson(`/v1/documents?prefix=${id}`)];
     const streams = [await readStream(), await readLaterStream()];
     // IDs, generations and times are random in both.
-    return JSON.stringify({ answers, streams })
+    return JSON.stringify({ answers, catalog, streams })
       .replaceAll(id, "ID")
       .replaceAll(bea.clientId, "CLIENT")
       .replace(/\d{10,}/g, "NUMBER");
@@ -258,6 +263,12 @@ it("exports private threads only to their side, and never shares them in an impo
   expect(await importFile("operator", buyerFile)).toEqual({ own: [shared], other: [shared], omitted: ["comments"] });
   expect(await exportFile("sam")).toEqual(await exportFile("bea", "shared"));
   expect(Buffer.from(await exportFile("sam")).includes("Secret")).toBe(false);
+
+  const { etag } = await sendRequest("bea", "GET", "word");
+  await bea.submit(new Delta().insert("1. "));
+  expect((await sendRequest("bea", "GET", "word/export?format=docx", undefined, { "if-match": etag })).status).toBe(
+    412,
+  );
 
   const plainFile = await exportFile("bea", "none");
   await clients.operator.getHistory("word").freezeDocument("latest");

@@ -18,6 +18,7 @@ const MESSAGES_BY_CODE = new Map([
   ["history_forbidden", "Your link does not give access to past versions. Ask the document's owner for it."],
   ["document_not_found", "There is no document with this name. Check the link with the person who sent it."],
   ["document_deleted", "The document has been permanently deleted."],
+  ["document_held", "The document is under a legal hold, so its comments cannot be changed or deleted."],
   ["document_frozen", "The document is frozen for signing, and can no longer be changed."],
   ["generation_mismatch", "The document was restored from a backup after this window read it. Reload the page."],
   ["unavailable", "The server cannot be reached. Check your connection and try again."],

@@ -16,6 +16,7 @@ import dev.lattice.protocol.comment.CommentChange.Rewrite;
 import dev.lattice.protocol.comment.CommentChange.Sharing;
 import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.comment.Commenter;
+import dev.lattice.protocol.comment.ThreadList;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -135,6 +136,54 @@ class CommentTest {
                     assertThat(thread.revision()).isEqualTo(1);
                     assertThat(thread.comments()).extracting(Comment::text).containsExactly("Offer 90");
                 });
+    }
+
+    @Test
+    void returnedFileAddsOnlyWhatIsNewAndSharesNothingPrivate() {
+        changeThreads(BUYER, new Addition(1, 4, 7, "Too high ", false));
+        long sentMillis = listThreads("").get(0).comments().get(0).timeMillis();
+        var sent = new Comment(1, "", "Bea", sentMillis / 60_000 * 60_000, "Too high", false);
+        var answer = new Comment(1, "", "Sol", 0, "Final", false);
+        var note = new Comment(1, "", "Client", 0, "Accept it", false);
+        var sharedFile = new CommentChange.Import(
+                new ThreadList(
+                        1,
+                        List.of(
+                                CommentThread.createThread(
+                                        "", 0, 3, false, List.of(new Comment(1, "", "Sol", 1, "Too high", false))),
+                                CommentThread.createThread("", 4, 7, true, List.of(sent, answer)))),
+                true);
+        var privateFile = new CommentChange.Import(
+                new ThreadList(
+                        1, List.of(CommentThread.createThread("buyer", 4, 7, false, List.of(sent, answer, note)))),
+                false);
+
+        for (CommentChange file : List.of(sharedFile, privateFile, sharedFile, privateFile)) {
+            changeThreads(BUYER, file);
+        }
+
+        assertThat(listThreads("buyer"))
+                .extracting(thread -> thread.side()
+                        + thread.isResolved()
+                        + thread.comments().stream()
+                                .map(comment -> comment.name() + ":" + comment.text())
+                                .toList())
+                .containsExactlyInAnyOrder(
+                        "false[Sol:Too high]", "true[Bea:Too high , Sol:Final]", "buyerfalse[Bea:Accept it]");
+    }
+
+    @Test
+    void legalHoldKeepsTheTextOfComments() {
+        changeThreads(BUYER, new Addition(1, 0, 3, "Evidence", true));
+        gateway.call(DOCUMENT_ID, new DocumentRequest.SetHold("counsel", true));
+
+        assertThat(Stream.of(new Rewrite(1, "x"), new Removal(1))
+                        .map(change -> getErrorCode(changeThreads(BUYER, change))))
+                .containsOnly(ErrorCode.DOCUMENT_HELD);
+        assertThat(changeThreads(BUYER, new Reply(1, "More"))).isInstanceOf(DocumentResponse.Comments.class);
+        gateway.call(DOCUMENT_ID, new DocumentRequest.SetHold("counsel", false));
+        changeThreads(BUYER, new Removal(1));
+        assertThat(listThreads("buyer")).isEmpty();
     }
 
     @Test

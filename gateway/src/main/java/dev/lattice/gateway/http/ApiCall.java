@@ -118,11 +118,15 @@ public final class ApiCall {
     /** Throws {@code FEATURE_DISABLED} while the cluster's level is too low for {@code feature}. */
     void requireFeature(Feature feature) {
         if (!isEnabled(feature)) {
-            throw new RefusalException(
-                    ErrorCode.FEATURE_DISABLED,
-                    "This request needs a higher feature level than the cluster's level=%d; see lattice admin raise-level"
-                            .formatted(clusterLevel.getLevel()));
+            throw createFeatureRefusal();
         }
+    }
+
+    RefusalException createFeatureRefusal() {
+        return new RefusalException(
+                ErrorCode.FEATURE_DISABLED,
+                "This request needs a higher feature level than the cluster's level=%d; see lattice admin raise-level"
+                        .formatted(clusterLevel.getLevel()));
     }
 
     private boolean hasIdempotencyKey() {

@@ -67,9 +67,7 @@ final class CommentRoutes {
         var commenter = new Commenter(grant.user(), grant.name(), grant.side(), grant.role() == Role.ADMIN);
         var request = new DocumentRequest.ChangeComments(commenter, changeId, encoded);
         return requestIfEnabled(call, () -> call.requestWrite(request, DocumentResponse.Comments.class), seq -> {
-            throw new RefusalException(
-                    ErrorCode.UNSUPPORTED_PROTOCOL,
-                    "Comments need feature level 5; an operator must run `lattice admin raise-level 5`");
+            throw call.createFeatureRefusal();
         });
     }
 

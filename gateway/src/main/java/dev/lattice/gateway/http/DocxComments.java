@@ -2,6 +2,7 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.docx.DocxImport;
 import dev.lattice.docx.Omission;
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.comment.CommentChange;
@@ -48,7 +49,8 @@ final class DocxComments {
                     return NameRoutes.readFreezeUsers(call)
                             .thenCompose(freezeUsers -> freezeUsers.isEmpty()
                                     ? HistoryRoutes.readVersion(call, list.seq())
-                                            .thenApply(version -> new CommentedVersion(version, threads))
+                                            .thenApply(version -> new CommentedVersion(
+                                                    HistoryRoutes.requireMatch(call, version), threads))
                                     : readWithoutThreads(call));
                 });
     }
@@ -83,7 +85,11 @@ final class DocxComments {
         if (threads.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return CommentRoutes.commitChange(call, new CommentChange.Import(new ThreadList(seq, threads)))
+        return CommentRoutes.commitChange(
+                        call,
+                        new CommentChange.Import(
+                                new ThreadList(seq, threads),
+                                call.getGrant().role().compareTo(Role.EDITOR) >= 0))
                 .handle((response, failure) -> {
                     if (failure == null) {
                         return null;

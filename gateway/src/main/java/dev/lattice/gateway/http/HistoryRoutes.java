@@ -49,14 +49,17 @@ final class HistoryRoutes {
 
     /** Reads the version that the parameter {@code seq} or {@code time} selects, or else the current one. */
     static CompletableFuture<DocumentResponse.Content> readSelectedVersion(ApiCall call) {
-        return readQueriedVersion(call).thenApply(content -> {
-            if (call.findRequiredVersion()
-                    .filter(required -> required.seq() != content.seq())
-                    .isPresent()) {
-                throw EntityTag.createMismatch();
-            }
-            return content;
-        });
+        return readQueriedVersion(call).thenApply(content -> requireMatch(call, content));
+    }
+
+    /** Returns {@code content}, unless the header If-Match names another version. */
+    static DocumentResponse.Content requireMatch(ApiCall call, DocumentResponse.Content content) {
+        if (call.findRequiredVersion()
+                .filter(required -> required.seq() != content.seq())
+                .isPresent()) {
+            throw EntityTag.createMismatch();
+        }
+        return content;
     }
 
     private static CompletableFuture<DocumentResponse.Content> readQueriedVersion(ApiCall call) {

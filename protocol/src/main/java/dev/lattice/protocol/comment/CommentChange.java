@@ -17,7 +17,7 @@ public sealed interface CommentChange extends Encodable {
                         reader.readVarint32(),
                         reader.readString(),
                         reader.readBoolean());
-            case Import.KIND -> new Import(ThreadList.readFrom(reader));
+            case Import.KIND -> new Import(ThreadList.readFrom(reader), reader.readBoolean());
             case Reply.KIND -> new Reply(reader.readVarint(), reader.readString());
             case Resolution.KIND -> new Resolution(reader.readVarint(), reader.readBoolean());
             case Rewrite.KIND -> new Rewrite(reader.readVarint(), reader.readString());
@@ -30,6 +30,11 @@ public sealed interface CommentChange extends Encodable {
     /** Returns whether {@code encoded} is an {@link Addition}, the only change in which a caller names a version. */
     static boolean isAddition(byte[] encoded) {
         return encoded[0] == Addition.KIND;
+    }
+
+    /** Returns whether {@code encoded} removes text, of which comments keep no history. */
+    static boolean erasesText(byte[] encoded) {
+        return encoded[0] == Rewrite.KIND || encoded[0] == Removal.KIND;
     }
 
     /** A change of the thread that has the comment {@code commentId}. */
@@ -52,13 +57,18 @@ public sealed interface CommentChange extends Encodable {
         }
     }
 
-    /** Adds the threads of a file, with their authors' names and times. The owner replaces their IDs and users. */
-    record Import(ThreadList list) implements CommentChange {
+    /**
+     * Adds those comments of a file that the document lacks. The owner replaces their IDs and users.
+     *
+     * @param keepsNames whether the user may write in other names
+     */
+    record Import(ThreadList list, boolean keepsNames) implements CommentChange {
         private static final int KIND = 2;
 
         @Override
         public void writeTo(ByteWriter writer) {
             list.writeTo(writer.writeByte(KIND));
+            writer.writeBoolean(keepsNames);
         }
     }
 

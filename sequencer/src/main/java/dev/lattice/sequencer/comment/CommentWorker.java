@@ -94,7 +94,7 @@ final class CommentWorker implements DocumentLog.Listener {
 
     void changeThreads(DocumentRequest.ChangeComments request, Job job, Consumer<DocumentResponse> respond) {
         long nowMillis = document.getStampClock().getTimeMillis();
-        addTask(new Task(job, view -> applyChange(view, request, nowMillis), this::findRefusal, respond));
+        addTask(new Task(job, view -> applyChange(view, request, nowMillis), () -> findRefusal(request), respond));
     }
 
     /** Announces the threads to which entry {@code seq} or a later one brings text back. */
@@ -110,9 +110,18 @@ final class CommentWorker implements DocumentLog.Listener {
         }
     }
 
-    private Optional<Failure> findRefusal() {
+    /** A failover may yet lose a hold or a freeze that has not committed, so those give a retryable refusal. */
+    private Optional<Failure> findRefusal(DocumentRequest.ChangeComments request) {
+        if (document.getLatestHold().isActive() && CommentChange.erasesText(request.change())) {
+            return Optional.of(
+                    document.getCommittedHead().hold().isActive()
+                            ? Failures.createPermanent(
+                                    ErrorCode.DOCUMENT_HELD,
+                                    "Document " + document.getDocumentId()
+                                            + " is under a legal hold, which keeps its comments as they are")
+                            : Failures.createOverloaded("a legal hold is being placed"));
+        }
         if (document.isFreezeAppended()) {
-            // A failover may yet lose a freeze that has not committed.
             return Optional.of(
                     document.getCommittedFreeze() == null
                             ? Failures.createOverloaded("the document is being frozen")

@@ -13,8 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,12 +89,7 @@ final class ThreadEditor {
                             side, addition.start(), addition.end(), false, List.of(createComment(addition.text())))));
         }
         if (change instanceof CommentChange.Import file) {
-            var ids = new SplittableRandom(changeId);
-            return createThreads(
-                    file.list().seq(),
-                    file.list().threads().stream()
-                            .map(thread -> adoptThread(thread, ids))
-                            .toList());
+            return importThreads(file);
         }
         long commentId = ((CommentChange.ThreadChange) change).commentId();
         StoredThread stored = streamReadableThreads()
@@ -157,22 +150,14 @@ final class ThreadEditor {
                 changeIds);
     }
 
-    private CommentThread adoptThread(CommentThread thread, RandomGenerator ids) {
-        List<Comment> comments = thread.comments().stream()
-                .map(comment -> new Comment(
-                        Comment.createId(ids.nextLong()),
-                        commenter.user(),
-                        comment.name().isEmpty() ? commenter.name() : comment.name(),
-                        comment.timeMillis() == 0 ? nowMillis : comment.timeMillis(),
-                        comment.text(),
-                        false))
-                .toList();
-        return CommentThread.createThread(
-                thread.isPrivate() ? commenter.side() : CommentThread.SHARED,
-                thread.start(),
-                thread.end(),
-                thread.isResolved(),
-                comments);
+    private List<StoredThread> importThreads(CommentChange.Import file) {
+        var merge = new FileMerge(streamReadableThreads().toList(), commenter, changeId, nowMillis, file.keepsNames());
+        file.list().threads().forEach(merge::addThread);
+        List<StoredThread> changed = new ArrayList<>(createThreads(file.list().seq(), merge.getNewThreads()));
+        merge.getExtensions()
+                .forEach(extension ->
+                        changed.add(reviseThread(extension.stored, extension.isResolved, extension.comments)));
+        return changed;
     }
 
     private List<StoredThread> createThreads(long seq, List<CommentThread> threads) {
