@@ -156,7 +156,7 @@ paths:
       operationId: submitEdit
       summary: Saves an edit. A repeated request returns the original seq; another delta under its IDs gets client_seq_reused.
       description: If two edits choose the same wording of a conflict at once, the server appends an entry that deletes the second copy.
-      x-required-role: editor
+      x-required-role: suggester
       parameters:
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
@@ -172,6 +172,7 @@ paths:
                 clientSeq: { $ref: "#/components/schemas/Seq" }
                 baseSeq: { $ref: "#/components/schemas/Seq" }
                 delta: { $ref: "#/components/schemas/Delta" }
+                suggest: { type: boolean, default: false, description: Saves the delta as a suggestion of the token's user. }
                 resumeToken:
                   type: string
                   description: The Lattice-Resume-Token of baseSeq or an earlier version. With the generation parameter, it lets the authors of a conflict read its wordings.
@@ -529,10 +530,12 @@ paths:
       parameters:
         - { name: from, in: query, required: true, schema: { $ref: "#/components/schemas/Seq" } }
         - { name: to, in: query, description: Defaults to the current version., schema: { $ref: "#/components/schemas/Seq" } }
+        - { name: format, in: query, schema: { type: string, enum: [json, docx], default: json } }
       responses:
         "200":
-          description: The passages in document order.
+          description: The passages in document order, or a Word file with tracked changes.
           content:
+            application/vnd.openxmlformats-officedocument.wordprocessingml.document: { schema: { type: string, format: binary } }
             application/json:
               schema:
                 type: object
@@ -575,6 +578,104 @@ paths:
                 properties:
                   seq: { $ref: "#/components/schemas/Seq" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/suggestions:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    get:
+      operationId: listSuggestions
+      summary: Lists the open suggestions in document order.
+      x-required-role: viewer
+      responses:
+        "200":
+          description: The suggestions of the current version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq, suggestions]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+                  suggestions:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, author, name, start, end, insertedText, deletedText, formats]
+                      properties:
+                        id: { type: string }
+                        author: { type: string }
+                        name: { type: string }
+                        start: { type: integer }
+                        end: { type: integer }
+                        insertedText: { type: string }
+                        deletedText: { type: string }
+                        formats: { type: object, description: The new value of each changed attribute. }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: importReturnedDraft
+      summary: Saves the differences between a Word file and the version that was sent as suggestions. Safe to repeat.
+      x-required-role: suggester
+      parameters:
+        - { name: seq, in: query, required: true, description: An earlier version needs the history permission., schema: { $ref: "#/components/schemas/Seq" } }
+      requestBody:
+        required: true
+        content:
+          application/vnd.openxmlformats-officedocument.wordprocessingml.document:
+            schema: { type: string, format: binary }
+      responses:
+        "200":
+          description: The suggestions are saved. Without any, seq is that of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq, trackedCount, untrackedCount, omissions]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+                  trackedCount: { type: integer }
+                  untrackedCount: { type: integer }
+                  omissions: { $ref: "#/components/schemas/Omissions" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/suggestions/accept:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    post:
+      operationId: acceptSuggestions
+      summary: Accepts suggestions as version seq has them. Safe to repeat.
+      x-required-role: editor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/SuggestionSelection" }
+      responses:
+        "200":
+          description: The edit is saved.
+          content:
+            application/json:
+              schema: { type: object, required: [seq], properties: { seq: { $ref: "#/components/schemas/Seq" } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/suggestions/reject:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    post:
+      operationId: rejectSuggestions
+      summary: Rejects suggestions as version seq has them; for a suggester, only its own. Safe to repeat.
+      x-required-role: suggester
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/SuggestionSelection" }
+      responses:
+        "200":
+          description: The edit is saved.
+          content:
+            application/json:
+              schema: { type: object, required: [seq], properties: { seq: { $ref: "#/components/schemas/Seq" } } }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/convert:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
@@ -615,6 +716,7 @@ paths:
           in: query
           description: The threads in a DOCX file of the current version, unless it is frozen. All includes those private to the token's side.
           schema: { type: string, enum: [all, shared, none], default: all }
+        - { name: suggestions, in: query, description: Exports a clean copy., schema: { type: string, enum: [accepted, rejected] } }
         - $ref: "#/components/parameters/VersionSeq"
         - $ref: "#/components/parameters/VersionTime"
       responses:
@@ -647,6 +749,7 @@ paths:
               properties:
                 seq: { $ref: "#/components/schemas/Seq" }
                 latest: { const: true, description: Freezes whichever version is current. }
+                ignoreSuggestions: { type: boolean, default: false, description: Otherwise an open suggestion fails the request with open_suggestions. }
                 ignoreConflicts:
                   type: [boolean, array]
                   items: { type: string, pattern: "^[0-9]{1,18}$" }
@@ -898,6 +1001,15 @@ components:
             resolved: { type: boolean }
             replies: { type: array, items: { $ref: "#/components/schemas/Comment" } }
             revision: { type: integer, description: Rises with each change other than that of the range. }
+    SuggestionSelection:
+      type: object
+      required: [seq]
+      oneOf: [{ required: [ids] }, { required: [all] }]
+      additionalProperties: false
+      properties:
+        seq: { $ref: "#/components/schemas/Seq" }
+        ids: { type: array, minItems: 1, items: { type: string } }
+        all: { const: true }
     Wordings:
       type: array
       description: Empty if the conflict has none, or the caller may not read them.

@@ -38,6 +38,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>io.github.java-diff-utils</groupId>
+      <artifactId>java-diff-utils</artifactId>
+    </dependency>
     <!-- POI logs through the Log4j API. -->
     <dependency>
       <groupId>org.apache.logging.log4j</groupId>

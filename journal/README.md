@@ -45,6 +45,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [fair-shares](fair-shares.md) | A share of memory and threads for each user's large requests |
 | [contract-structure](contract-structure.md) | Numbering, references, tables, notes and images as attributes of one flat sequence |
 | [docx-conversion](docx-conversion.md) | Importing Word files without changing their meaning, in bounded memory, and exporting the same bytes every time |
+| [suggestions](suggestions.md) | Tracked changes as attributes, how the owner enforces the role, and the comparison of a returned Word file |
 
 ## Transformation, sequencing and history
 

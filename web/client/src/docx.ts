@@ -27,6 +27,16 @@ export interface DocxConversion {
   readonly omissions: Omission[];
 }
 
+/** The suggestions that a returned Word file has made. */
+export interface ReturnedDraft {
+  /** The version that has them. */
+  readonly seq: number;
+  readonly trackedCount: number;
+  readonly untrackedCount: number;
+  /** What may differ although no suggestion shows it, most serious first. */
+  readonly omissions: Omission[];
+}
+
 export function createDocxBody(file: DocxFile): Blob {
   // A Blob would take any other value as text.
   const isBinary = file instanceof Blob || file instanceof ArrayBuffer || ArrayBuffer.isView(file);

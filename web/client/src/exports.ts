@@ -14,7 +14,7 @@ export {
 } from "./delta/schema.js";
 export { splitWords } from "./delta/words.js";
 export { getInsertedText } from "./document/rejection.js";
-export type { DocxConversion, DocxFile, DocxImport, Omission } from "./docx.js";
+export type { DocxConversion, DocxFile, DocxImport, Omission, ReturnedDraft } from "./docx.js";
 export { LatticeError } from "./errors.js";
 export type * from "./history/types.js";
 export { type Block, type Cell, type Row, type Table, visitLines } from "./layout/blocks.js";
@@ -33,7 +33,16 @@ export {
 export { formatCount } from "./layout/number-formats.js";
 export { insertFootnote, insertNoteBodies, insertReference } from "./layout/object-edits.js";
 export * from "./layout/table-edits.js";
+export { isEditorRole, isReadOnlyRole } from "./roles.js";
 export type * from "./storage/edit-store.js";
 export { IndexedDbStore } from "./storage/indexed-db-store.js";
+export { listSuggestions, type Suggestion } from "./suggestions/listing.js";
+export {
+  findWordAuthorName,
+  isSuggestedDeletion,
+  isSuggestionKey,
+  listSuggestionMarks,
+  type SuggestionMark,
+} from "./suggestions/marks.js";
+export { type TrackedEdit, trackEdit } from "./suggestions/tracking.js";
 export type * from "./types.js";
-export { isReadOnlyRole } from "./roles.js";

@@ -4,6 +4,7 @@ import type { DocxConversion, DocxFile, DocxImport } from "./docx.js";
 import type { LatticeError } from "./errors.js";
 import type { AbortOptions, DocumentHistory } from "./history/types.js";
 import type { EditStore } from "./storage/edit-store.js";
+import type { Suggestion } from "./suggestions/listing.js";
 
 export interface ClientOptions {
   /** The `http:` or `https:` URLs of the gateways, or of one load balancer. */
@@ -73,7 +74,7 @@ export type Role = "viewer" | "commenter" | "suggester" | "editor" | "admin";
 
 /** A change to the local copy that the application did not make itself. */
 export interface Change {
-  /** "remote": another client's edit. "revert": rejected edits were removed. "snapshot": the content was reloaded. */
+  /** "remote": another client's edit. "revert": rejected edits were removed, or became suggestions. "snapshot": the content was reloaded. */
   readonly source: "remote" | "revert" | "snapshot";
   /** The change, transformed for this copy. It is built on first access. */
   readonly delta: Delta;
@@ -242,6 +243,27 @@ export interface LatticeDocument {
   redo(): Delta | null;
   canUndo(): boolean;
   canRedo(): boolean;
+
+  /** Like `submit`, for the edit that `prepareSuggestion(delta)` returns. */
+  suggest(delta: DeltaLike, options?: SubmitOptions): Promise<number>;
+  /**
+   * Returns the edit with which this user suggests `delta`. It keeps deleted text, and continues an adjacent suggestion
+   * of this user. With the role "suggester", `submit` refuses any other kind of edit.
+   *
+   * @throws LatticeError if `submit` would refuse the edit
+   */
+  prepareSuggestion(delta: DeltaLike): Delta;
+  /** Returns the open suggestions, in document order. */
+  getSuggestions(): Suggestion[];
+  /**
+   * Accepts the suggestions `ids`, by default all, as this copy has them. Returns that edit, which can be undone, or null if
+   * none is open. No "change" event is emitted.
+   *
+   * @throws LatticeError if `submit` would refuse the edit
+   */
+  acceptSuggestions(ids?: readonly string[]): Delta | null;
+  /** Like `acceptSuggestions`. A suggester can reject only its own, which are then the default. */
+  rejectSuggestions(ids?: readonly string[]): Delta | null;
 
   /** Returns the document's open conflicts, in document order. */
   getConflicts(): Conflict[];

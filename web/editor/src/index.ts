@@ -18,3 +18,4 @@ export { createLinkClickPlugin } from "./editing/link-click-plugin.js";
 export { HistoryPanel } from "./history/history-panel.js";
 export { createRemoteCursorPlugin } from "./presence/remote-cursors.js";
 export { SearchPanel } from "./search/search-panel.js";
+export { createSuggestionBar } from "./suggestions/suggestion-bar.js";

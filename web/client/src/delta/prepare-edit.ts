@@ -40,6 +40,11 @@ export function prepareEdit(delta: DeltaLike, length: number, readBase: RangeRea
   return edit;
 }
 
+/** Returns whether the attribute `key`, which must be in the schema, is valid on all of `text`. */
+export function isValidOnText(key: string, text: string): boolean {
+  return !SCOPE_RULES[schema.getAttributeScope(key)!]?.invalidCharacter.test(text);
+}
+
 /** For a cluster whose feature level allows no later schema version. The server would reject all pending edits with this one. */
 export function requireInitialSchema(edit: Edit): void {
   for (const key of edit.ops.flatMap(({ attributes }) => Object.keys(attributes ?? {}))) {

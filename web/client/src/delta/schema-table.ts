@@ -37,4 +37,7 @@ export const SCHEMA_TABLE: readonly (readonly string[])[] = [
   ["cellStyle","2","line","text","32","ID"],
   ["section","2","line","text","32","ID"],
   ["template","2","document","text","4000000","[A-Za-z0-9+/]+={0,2}"],
+  ["ins","2","any","text","289","ID:[^\\x00-\\x1f]{1,256}"],
+  ["del:","2","any","text","256","[^\\x00-\\x1f]+"],
+  ["format:","2","any","text","32768","[^\\x00-\\x1f]{1,256}(?:\\t[^\\x00-\\x1f]*){3,192}"],
 ];

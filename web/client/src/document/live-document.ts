@@ -6,6 +6,7 @@ import { Edit } from "../delta/edit.js";
 import { prepareEdit, requireInitialSchema } from "../delta/prepare-edit.js";
 import { getRunText } from "../delta/runs.js";
 import { LatticeError } from "../errors.js";
+import { createId } from "../layout/ids.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
@@ -30,6 +31,14 @@ import { createRejection, getInsertedText } from "./rejection.js";
 import { SelectionPublisher } from "./selection-publisher.js";
 import { computeSnapshotChange } from "./snapshot-change.js";
 import { isReadOnlyRole } from "../roles.js";
+import { listSuggestions, type Suggestion } from "../suggestions/listing.js";
+import { getSuggestionId } from "../suggestions/marks.js";
+import { type Decision, resolveSuggestions } from "../suggestions/resolution.js";
+import { isSuggesterEdit } from "../suggestions/suggester-rules.js";
+import { trackEdit } from "../suggestions/tracking.js";
+
+/** A copy that is behind needs a second attempt, and any further one needs another concurrent resolution. */
+const MAX_RESUBMISSION_COUNT = 5;
 
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
@@ -62,6 +71,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #lastMissedSeq = 0;
   /** Whether the application calls `setDisplayedSeq`. */
   #reportsDisplays = false;
+  /** Since this client's last entry. */
+  #resubmissionCount = 0;
 
   constructor(
     platform: Platform,
@@ -127,6 +138,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.error === null && !isReadOnlyRole(this.role) && this.frozenSeq === null;
   }
 
+  get isSuggester(): boolean {
+    return this.role === "suggester";
+  }
+
   get isRecovering(): boolean {
     return this.#recovery?.isBusy ?? false;
   }
@@ -168,6 +183,32 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     } catch (error) {
       return Promise.reject(error as LatticeError);
     }
+  }
+
+  suggest(delta: DeltaLike, options: Api.SubmitOptions = {}): Promise<number> {
+    try {
+      return this.#editor.submitEdit(this.prepareSuggestion(delta), options);
+    } catch (error) {
+      return Promise.reject(error as LatticeError);
+    }
+  }
+
+  prepareSuggestion(delta: DeltaLike): Delta {
+    const plain = prepareEdit(delta, this.getLength(), this.#copy.readRange).toDelta();
+    return this.prepareEdit(trackEdit(plain, this.#copy.readRange, this.user).edit);
+  }
+
+  getSuggestions(): Suggestion[] {
+    return listSuggestions(this.#readRange());
+  }
+
+  acceptSuggestions(ids?: readonly string[]): Delta | null {
+    this.#requireEditorRole("accept suggestions");
+    return this.#resolveSuggestions("accept", ids);
+  }
+
+  rejectSuggestions(ids?: readonly string[]): Delta | null {
+    return this.#resolveSuggestions(this.isSuggester ? "withdraw" : "reject", ids);
   }
 
   followsOwnTyping(index: number): boolean {
@@ -221,10 +262,12 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   resolveConflict(id: string, wordingIndex?: number): Delta | null {
+    this.#requireEditorRole("resolve conflicts");
     return this.#editor.resolveConflict(id, wordingIndex);
   }
 
   keepConflicts(ids: readonly string[]): void {
+    this.#requireEditorRole("resolve conflicts");
     this.#editor.keepConflicts(ids);
   }
 
@@ -281,6 +324,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#state.requireCapacity();
     const edit = prepareEdit(delta, this.getLength(), this.#copy.readRange);
     if (this.#state.featureLevel < FEATURE_LEVELS.schema2) requireInitialSchema(edit);
+    if (this.isSuggester && !isSuggesterEdit(edit, this.#copy.readRange, this.user))
+      this.#requireEditorRole("change text or suggestions other than its own suggestions");
     return edit;
   }
 
@@ -331,12 +376,35 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void {
+    this.#resubmissionCount = 0;
     this.#copy.applyOwnEntry(logged, acknowledged.edit);
     this.#state.recentEntries.addEntry(logged);
     this.#editor.lineFormats.handleOwnEntry(logged);
     this.#conflicts.handleOwnEntry(acknowledged);
     this.#selection.handleAcknowledgement();
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
+  }
+
+  /** The owner refuses a suggester's edit if the role is new, or if it changes a suggestion that was accepted meanwhile. */
+  replaceRejectedEdits({ code }: LatticeError, rejected: readonly PendingEdit[]): PendingEdit | undefined {
+    if (code !== "forbidden" || !this.isSuggester || ++this.#resubmissionCount > MAX_RESUBMISSION_COUNT)
+      return undefined;
+    const composed = Edit.composeAll(rejected.map(({ edit }) => edit));
+    const { edit, correction } = trackEdit(composed.toDelta(), this.#copy.readRange, this.user, createId());
+    let replacement;
+    try {
+      replacement = this.validateEdit(edit);
+    } catch (error) {
+      if (error instanceof LatticeError) return undefined;
+      throw error;
+    }
+    const seenSeq = Math.min(this.seq, ...rejected.map(({ declaration }) => declaration?.seenSeq ?? this.seq));
+    this.#editor.reset();
+    this.#conflicts.forgetPendingEdits();
+    const pendingEdit = this.#state.addLocalEdit(replacement, { seenSeq, references: {}, isTyped: false });
+    void this.#recordWriter?.requestWrite();
+    this.#reportChange("revert", { edit: Edit.fromOps(correction.ops), deletedAddresses: [] }, this.#state);
+    return pendingEdit;
   }
 
   handleRejection({ code, message }: LatticeError, edits: readonly Edit[]): void {
@@ -442,6 +510,22 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleRecoveryFailure(error: LatticeError): void {
     this.#session.handleFailure(error);
+  }
+
+  #requireEditorRole(action: string): void {
+    if (this.isSuggester) throw new LatticeError("forbidden", `The role "suggester" cannot ${action} in ${this.id}`);
+  }
+
+  #resolveSuggestions(decision: Decision, ids: readonly string[] | undefined): Delta | null {
+    const selectedIds = ids && new Set(ids);
+    const edit = resolveSuggestions(
+      this.#readRange(),
+      decision,
+      (mark) => selectedIds?.has(getSuggestionId(mark)) ?? (decision !== "withdraw" || mark.author === this.user),
+    );
+    if (edit.ops.length === 0) return null;
+    void this.#editor.submitEdit(edit, { undo: "step" });
+    return edit;
   }
 
   #readRange(start = 0, end = Infinity): Op[] {

@@ -15,12 +15,14 @@ import type { DocumentStatus, OpenOptions, SubmitOptions, UndisplayedChange } fr
 import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "../undo/undo-history.js";
 import { LineFormatKeeper } from "./line-format-keeper.js";
 import type { LocalCopy } from "./local-copy.js";
+import { trackEdit } from "../suggestions/tracking.js";
 
 export interface LocalEditorListener {
   readonly id: string;
   /** Whether `validateEdit` accepts any edit now. */
   readonly isEditable: boolean;
   readonly status: DocumentStatus;
+  readonly isSuggester: boolean;
   /** Returns the canonical edit for `delta`, or throws if the document refuses it. */
   validateEdit(delta: DeltaLike): Edit;
   /** `edit` has been applied to the local copy and queued. */
@@ -75,7 +77,7 @@ export class LocalEditor {
     // A key is no reaction to a wording that has only just appeared during its run.
     const minOfferMillis = run ? Math.min(nowMillis - run.firstKeyMillis, REACTION_MILLIS) : 0;
     // Conflicts and the caret are in the local copy, which an earlier screen differs from.
-    const touched = screen ? [] : this.#conflicts.findTouchedConflicts(edit, minOfferMillis);
+    const touched = screen ? [] : this.#findTouchedConflicts(edit, minOfferMillis);
     const lostNeighbor = screen ? undefined : this.typing.findLostNeighbor(edit, seenSeq);
     const dismissals = touched.flatMap(({ dismissal }) => dismissal ?? []);
     const references = { sources, lostNeighbor, dismissals, markedRanges };
@@ -87,12 +89,14 @@ export class LocalEditor {
   applyHistoryStep(direction: UndoDirection): Delta | null {
     const prepared = this.history.prepareStep(direction);
     if (prepared === null) return null;
-    const { edit, seenSeq } = prepared;
+    const { seenSeq } = prepared;
+    const { edit, correction } = this.#limitToRole(prepared.edit);
     this.#listener.validateEdit({ ops: edit.toOps() });
-    const touched = this.#conflicts.findTouchedConflicts(edit);
+    const touched = this.#findTouchedConflicts(edit);
     const references = { ...prepared.references, dismissals: touched.flatMap(({ dismissal }) => dismissal ?? []) };
     const intent = { seenSeq, references, isTyped: false, isUndo: true };
-    prepared.commit(this.#state.locateEdit(edit, intent).deletedAddresses);
+    prepared.commit(this.#state.locateEdit(prepared.edit, intent).deletedAddresses);
+    if (correction) this.history.followEdit({ edit: correction, deletedAddresses: [] });
     if (!edit.isEmpty || hasReferences(references)) void this.#publishEdit(edit, intent, touched);
     return edit.toDelta();
   }
@@ -158,7 +162,7 @@ export class LocalEditor {
     this.#copy.applyEntry(logged);
     this.history.followEdit(local);
     if ((repair === null && uncertainRange === null) || !this.#listener.isEditable) return local;
-    const edit = repair ?? Edit.fromOps([]);
+    const edit = repair ? this.#limitToRole(repair).edit : Edit.fromOps([]);
     const markedRanges = uncertainRange && [
       { index: uncertainRange.start, length: uncertainRange.end - uncertainRange.start },
     ];
@@ -178,6 +182,20 @@ export class LocalEditor {
   reset(): void {
     this.history.clear();
     this.typing.clear();
+  }
+
+  /** A suggester's undo or repair is a suggestion too, even if the text has been accepted since. */
+  #limitToRole(edit: Edit): { edit: Edit; correction?: Edit } {
+    if (!this.#listener.isSuggester || edit.isEmpty) return { edit };
+    const tracked = trackEdit(edit.toDelta(), this.#copy.readRange, this.#state.user);
+    const correction = Edit.fromOps(tracked.correction.ops);
+    return correction.isEmpty ? { edit } : { edit: Edit.fromOps(tracked.edit.ops), correction };
+  }
+
+  /** A suggester ends no conflict. */
+  #findTouchedConflicts(edit: Edit, minOfferMillis?: number): TouchedConflict[] {
+    const touched = this.#conflicts.findTouchedConflicts(edit, minOfferMillis);
+    return this.#listener.isSuggester ? touched.map(({ id, text }) => ({ id, text, isResolved: false })) : touched;
   }
 
   #getCaptureContext(): CaptureContext {

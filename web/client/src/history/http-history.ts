@@ -2,6 +2,7 @@ import { Delta } from "../delta/delta.js";
 import { LatticeError } from "../errors.js";
 import type { Client } from "../types.js";
 import type * as Api from "./types.js";
+import { createDocxBody, type DocxFile, type ReturnedDraft } from "../docx.js";
 
 type QueryParameters = Record<string, string | number | boolean | undefined>;
 
@@ -60,9 +61,16 @@ export class HttpHistory implements Api.DocumentHistory {
     return (await this.#postJson<{ seq: number }>("/restore", { seq, baseSeq }, signal)).seq;
   }
 
-  freezeDocument(seq: number | "latest", { signal, ignoreConflicts }: Api.FreezeOptions = {}): Promise<Api.Freeze> {
+  freezeDocument(
+    seq: number | "latest",
+    { signal, ignoreConflicts, ignoreSuggestions }: Api.FreezeOptions = {},
+  ): Promise<Api.Freeze> {
     const version = seq === "latest" ? { latest: true } : { seq };
-    return this.#postJson("/freeze", ignoreConflicts ? { ...version, ignoreConflicts } : version, signal);
+    return this.#postJson(
+      "/freeze",
+      { ...version, ...(ignoreConflicts && { ignoreConflicts }), ...(ignoreSuggestions && { ignoreSuggestions }) },
+      signal,
+    );
   }
 
   async readFreeze({ signal }: Api.AbortOptions = {}): Promise<Api.Freeze | null> {
@@ -76,16 +84,41 @@ export class HttpHistory implements Api.DocumentHistory {
 
   async exportDocx(
     selector?: Api.VersionSelector,
-    { comments }: { comments?: string } = {},
+    { comments, suggestions }: Api.ExportOptions & { comments?: string } = {},
   ): Promise<Uint8Array<ArrayBuffer>> {
-    const path = this.#formatPath("/export", { format: "docx", comments, ...(selector && convertSelector(selector)) });
-    return new Uint8Array(await (await this.#client.request(path)).arrayBuffer());
+    return this.#readFile("/export", {
+      format: "docx",
+      comments,
+      suggestions,
+      ...(selector && convertSelector(selector)),
+    });
   }
 
-  async exportDocument(format: Api.ExportFormat, selector?: Api.VersionSelector): Promise<string> {
-    const path = this.#formatPath("/export", { format, ...(selector && convertSelector(selector)) });
+  exportRedline(from: number, to?: number): Promise<Uint8Array<ArrayBuffer>> {
+    return this.#readFile("/redline", { format: "docx", from, to });
+  }
+
+  async importReturnedDraft(
+    sentSeq: number,
+    file: DocxFile,
+    { signal }: Api.AbortOptions = {},
+  ): Promise<ReturnedDraft> {
+    const options = { method: "POST", body: createDocxBody(file), idempotent: true, signal };
+    return this.#client.requestJson(this.#formatPath("/suggestions", { seq: sentSeq }), options);
+  }
+
+  async exportDocument(
+    format: Api.ExportFormat,
+    selector?: Api.VersionSelector,
+    { suggestions }: Api.ExportOptions = {},
+  ): Promise<string> {
+    const path = this.#formatPath("/export", { format, suggestions, ...(selector && convertSelector(selector)) });
     // Response.text() would drop a U+FEFF at the start of the document.
     return new TextDecoder("utf-8", { ignoreBOM: true }).decode(await (await this.#client.request(path)).arrayBuffer());
+  }
+
+  async #readFile(subpath: string, parameters: QueryParameters): Promise<Uint8Array<ArrayBuffer>> {
+    return new Uint8Array(await (await this.#client.request(this.#formatPath(subpath, parameters))).arrayBuffer());
   }
 
   #readJson<Body>(subpath: string, parameters: QueryParameters, signal?: AbortSignal): Promise<Body> {

@@ -1,4 +1,5 @@
 import type { Delta } from "../delta/delta.js";
+import type { DocxFile, ReturnedDraft } from "../docx.js";
 
 /** The creation, a named version, or the last version of a run of edits. */
 export interface Version {
@@ -80,18 +81,29 @@ export interface DocumentHistory {
   /** Resolves with null if the document is not frozen. */
   readFreeze(options?: AbortOptions): Promise<Freeze | null>;
   /** Renders the selected or else the current version, with clause numbers. */
-  exportDocument(format: ExportFormat, selector?: VersionSelector): Promise<string>;
+  exportDocument(format: ExportFormat, selector?: VersionSelector, options?: ExportOptions): Promise<string>;
   /**
    * Returns the selected or else the current version as a Word file. The current one has the comments that this user may
    * read, unless it is frozen. For the other side, pass `comments: "shared"`.
    */
   exportDocx(
     selector?: VersionSelector,
-    options?: { comments?: "all" | "shared" | "none" },
+    options?: ExportOptions & { comments?: "all" | "shared" | "none" },
   ): Promise<Uint8Array<ArrayBuffer>>;
+  /** Returns the result of `readRedline` as a Word file with tracked changes. */
+  exportRedline(from: number, to?: number): Promise<Uint8Array<ArrayBuffer>>;
+  /** Compares a Word file with the version that was sent, and saves each difference as a suggestion. It is safe to repeat. */
+  importReturnedDraft(sentSeq: number, file: DocxFile, options?: AbortOptions): Promise<ReturnedDraft>;
+}
+
+export interface ExportOptions {
+  /** Exports the text as if all open suggestions were accepted or rejected. By default they are marked. */
+  suggestions?: "accepted" | "rejected";
 }
 
 export interface FreezeOptions extends AbortOptions {
+  /** Freezes open suggestions as they are. Otherwise one rejects with the code `open_suggestions`. */
+  ignoreSuggestions?: boolean;
   /**
    * The IDs of the open conflicts whose passages are frozen as they read, or true for all, including those that arrive
    * meanwhile. Any other open conflict rejects with the code `open_conflicts`. Default: false.

@@ -3,6 +3,7 @@ import { createRun } from "../delta/runs.js";
 import { getAttributeScope } from "../delta/schema.js";
 import type { Layout } from "./layout.js";
 import { BOOKMARK_PREFIX, getNoteId } from "./lines.js";
+import { isSuggestedDeletion } from "../suggestions/marks.js";
 
 const ID_CHARACTERS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 const ID_LENGTH = 8;
@@ -36,10 +37,18 @@ export function renewIds(ops: readonly Op[], layout: Layout): Op[] {
       if (["note", "footnote", "endnote"].includes(key) && copiedBodyIds.has(value)) {
         return [[key, renewId("note", value as string)]];
       }
-      const isDuplicate =
-        key.startsWith(BOOKMARK_PREFIX) && layout.findBookmark(key.slice(BOOKMARK_PREFIX.length)) !== null;
+      const isDuplicate = key.startsWith(BOOKMARK_PREFIX) && hasLastingBookmark(layout, key);
       return isDuplicate || getAttributeScope(key) === "document" ? [] : [[key, value]];
     });
     return createRun(insert as string, entries.length === 0 ? undefined : Object.fromEntries(entries));
   });
+}
+
+/** A suggested move leaves its bookmark on the deleted text, and needs it on the inserted text too. */
+function hasLastingBookmark(layout: Layout, key: string): boolean {
+  const line = layout.lines[layout.findBookmark(key.slice(BOOKMARK_PREFIX.length)) ?? -1];
+  return (
+    line !== undefined &&
+    [...line.runs, line].some(({ attributes }) => attributes?.[key] && !isSuggestedDeletion(attributes))
+  );
 }

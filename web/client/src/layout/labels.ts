@@ -2,6 +2,7 @@
 import type { Attributes } from "../delta/delta.js";
 import { LEVEL_COUNT, type ListDefinition, type ListLevel, parseList } from "./list-definition.js";
 import { formatCount } from "./number-formats.js";
+import { isSuggestedDeletion } from "../suggestions/marks.js";
 
 const UNUSED = -1;
 const PLACEHOLDER = /%([1-9])/;
@@ -120,16 +121,21 @@ export class ClauseCounter {
   >();
   readonly #counters = new Map<string, number[]>();
 
-  countLine({ block, indent, list }: Attributes): Label | null {
-    if (block === "h1") this.#counters.delete("");
+  countLine(attributes: Attributes): Label | null {
+    const { block, indent, list } = attributes;
+    if (block === "h1" && !isSuggestedDeletion(attributes)) this.#counters.delete("");
     if (block === undefined || (list === undefined && block !== "ordered" && block !== "bullet")) return null;
     const level = (indent as number | undefined) ?? 0;
     if (list === undefined && block === "bullet") {
       return new Label(this.#getList(DEFAULT_BULLETS).definition, new Array<number>(level + 1).fill(UNUSED));
     }
-    const { definition, restartLevels, pendingRestarts } = this.#getList((list as string | undefined) ?? DEFAULT_LIST);
+    const state = this.#getList((list as string | undefined) ?? DEFAULT_LIST);
+    const { definition, restartLevels } = state;
+    let { pendingRestarts } = state;
     let counts = this.#counters.get(definition.counterId);
     if (!counts) this.#counters.set(definition.counterId, (counts = new Array<number>(LEVEL_COUNT).fill(UNUSED)));
+    // As in Word, the lines after a suggested deletion have the labels that they keep once it is accepted.
+    if (isSuggestedDeletion(attributes)) [counts, pendingRestarts] = [[...counts], [...pendingRestarts]];
     for (let index = 0; index < LEVEL_COUNT; index++) {
       if (index > level) {
         if (level < restartLevels[index]!) counts[index] = UNUSED;

@@ -6,6 +6,7 @@ import { ClauseCounter, type Label } from "./labels.js";
 import { BOOKMARK_PREFIX, getBookmarkIds, getNoteId, type Line } from "./lines.js";
 import { LEVEL_COUNT } from "./list-definition.js";
 import { formatCount } from "./number-formats.js";
+import { isSuggestedDeletion } from "../suggestions/marks.js";
 
 /** What a cross-reference shows once its target is gone. */
 export const MISSING_REFERENCE_TEXT = "[Reference not found]";
@@ -103,7 +104,9 @@ export class Layout {
       const lineRuns = this.lines[bookmark.lineIndex]!.runs;
       const runs = lineRuns.slice(lineRuns.findIndex(hasBookmark), lineRuns.findLastIndex(hasBookmark) + 1);
       if (form === "note") return this.getNoteLabel(runs.map((run) => getNoteId(run.attributes)).find(Boolean) ?? "");
-      const text = getRunText(runs).replaceAll(OBJECT_CHARACTER, "").slice(0, MAX_REFERENCE_TEXT_LENGTH);
+      const text = getRunText(runs.filter((run) => !isSuggestedDeletion(run.attributes)))
+        .replaceAll(OBJECT_CHARACTER, "")
+        .slice(0, MAX_REFERENCE_TEXT_LENGTH);
       return text.replace(/[\ud800-\udbff]$/, "") || null;
     }
     const label = this.labels[bookmark.lineIndex];

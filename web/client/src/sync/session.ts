@@ -30,6 +30,8 @@ export interface SessionListener {
   /** Called before `logged` acknowledges the oldest pending edit, of which it may be an earlier revision. */
   prepareOwnEntry?(logged: Edit): void;
   handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void;
+  /** May queue one edit in place of the rejected ones, under the new client ID. `handleRejection` is then not called. */
+  replaceRejectedEdits?(error: LatticeError, rejected: readonly PendingEdit[]): PendingEdit | undefined;
   /** `edits` will never be saved. They apply in order to the version `seq`, and there may be none. */
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
   /** Receives OPENED, and every message that is not about the content or its transfer. */
@@ -258,11 +260,16 @@ export class Session implements StreamListener {
     this.#rejection = null;
     const error = new LatticeError(code, message);
     const rejectedEdits = this.#state.getUnsavedEdits();
-    for (const pendingEdit of this.#state.pendingEdits) pendingEdit.saved.reject(error);
+    const { pendingEdits } = this.#state;
     this.#state.replaceClientId();
     // An edit that is sent on the old connection would be logged under the old client ID.
     this.disconnect();
     this.stream.connect();
-    this.#listener.handleRejection(error, rejectedEdits);
+    const replacement = this.#listener.replaceRejectedEdits?.(error, pendingEdits);
+    for (const { saved } of pendingEdits) {
+      if (replacement) replacement.saved.promise.then(saved.resolve, (cause: unknown) => saved.reject(cause as Error));
+      else saved.reject(error);
+    }
+    if (!replacement) this.#listener.handleRejection(error, rejectedEdits);
   }
 }

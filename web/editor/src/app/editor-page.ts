@@ -1,4 +1,4 @@
-import { isReadOnlyRole, type Client, type LatticeDocument } from "@lattice-docs/client";
+import { type Client, isEditorRole, type LatticeDocument } from "@lattice-docs/client";
 import { Download } from "lucide";
 import { EditorBinding } from "../binding/editor-binding.js";
 import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
@@ -28,6 +28,7 @@ import { createPasteReporter } from "./paste-notice.js";
 import { createSaveStatus } from "./save-status.js";
 import { keepFocusInText } from "./text-focus.js";
 import { createToolbar } from "./toolbar.js";
+import { createSuggestionBar } from "../suggestions/suggestion-bar.js";
 
 /** Replaces the body with the editor for `liveDocument`. */
 export function mountEditorPage(client: Client, liveDocument: LatticeDocument): EditorContext {
@@ -55,6 +56,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
     createElement("main", { className: "page-scroller" }, page),
     commentPanel.element,
     createConflictPanel(context),
+    createSuggestionBar(context),
     createOutline(context),
     historyPanel.preview.element,
     historyPanel.element,
@@ -80,7 +82,7 @@ function createHeader(context: EditorContext, panelButtons: readonly HTMLElement
   );
   const { client, liveDocument, notices, binding } = context;
   actions.append(createButton("Download", () => void downloadExport(context, "docx", null), Download));
-  if (!isReadOnlyRole(liveDocument.role))
+  if (isEditorRole(liveDocument.role))
     actions.append(
       createOpenButton(context),
       createNewDocumentButton(client, notices, () => binding.view.focus()),

@@ -1,4 +1,4 @@
-import { isReadOnlyRole, LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
+import { isEditorRole, isReadOnlyRole, LatticeClient, type LatticeDocument, LatticeError } from "@lattice-docs/client";
 import { getEditingTimeMillis } from "../binding/editing-clock.js";
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
@@ -79,7 +79,7 @@ async function openLinkedDocument(): Promise<void> {
     if (isReadOnlyRole(context.liveDocument.role)) showStoredText(token, context.notices).catch(console.error);
   } catch (error) {
     const { role, doc, docPrefix } = token.claims;
-    const mayCreate = hasCode(error, "document_not_found") && !isReadOnlyRole(role);
+    const mayCreate = hasCode(error, "document_not_found") && isEditorRole(role);
     const notices = new NoticeList();
     const details: HTMLElement[] = [];
     if (mayCreate && (doc === "*" || docPrefix !== undefined)) details.push(createNewDocumentButton(client, notices));

@@ -52,7 +52,7 @@ export function createImportButton(client: Client, notices: NoticeList, document
   return createButton("Open a Word file…", showImportDialog, FolderOpen);
 }
 
-function createFileInput(): HTMLInputElement {
+export function createFileInput(): HTMLInputElement {
   return createElement("input", { type: "file", accept: ".docx,.dotx,.docm", required: true });
 }
 
@@ -66,15 +66,19 @@ function showFileDialog(fileInput: HTMLInputElement, content: Node[], openFile: 
   });
 }
 
+export function renderOmissions(omissions: readonly Omission[]): HTMLElement {
+  const items = omissions.map(({ message, count }) => createElement("li", {}, `${message} (${count})`));
+  return createElement("ul", { className: "omissions" }, ...items);
+}
+
 function showOmissions(omissions: readonly Omission[], onClose: () => void): void {
   if (omissions.length === 0) {
     onClose();
     return;
   }
-  const items = omissions.map(({ message, count }) => createElement("li", {}, `${message} (${count})`));
   showDialog({
     title: "How the document differs from the file",
-    content: [createElement("ul", { className: "omissions" }, ...items)],
+    content: [renderOmissions(omissions)],
     onClose,
   });
 }

@@ -9,6 +9,7 @@ import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import { isInBody } from "../structure/containers.js";
 import type { EditorContext } from "./context.js";
 import { createElement, throttleCalls } from "./dom.js";
+import { readProposedText } from "../suggestions/screen-suggestions.js";
 
 const UPDATE_DELAY_MILLIS = 500;
 const MAX_ENTRIES = 500;
@@ -29,7 +30,7 @@ function collectEntries(doc: Node): OutlineEntry[] {
     const { block, indent } = getLineFormat(line);
     const isListed = findHeadingType(block) !== null || (block === "ordered" && indent === null && isInBody(line));
     if (!isListed || line.content.size === 0 || entries.length === MAX_ENTRIES) return;
-    const title = TITLE.exec(line.textContent)![0].replaceAll(SOFT_BREAK, " ").replaceAll(OBJECT_CHARACTER, "");
+    const title = TITLE.exec(readProposedText(line))![0].replaceAll(SOFT_BREAK, " ").replaceAll(OBJECT_CHARACTER, "");
     entries.push({ position: offset + 1, clauseNumber: clauseNumbers[lineIndex] ?? "", title });
   });
   return entries;

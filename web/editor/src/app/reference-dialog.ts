@@ -8,6 +8,7 @@ import { getStructure } from "../structure/structure.js";
 import { createField } from "./dialog.js";
 import { createElement } from "./dom.js";
 import { showCommandDialog } from "./insert-dialogs.js";
+import { readProposedText } from "../suggestions/screen-suggestions.js";
 
 const MAX_LISTED_COUNT = 500;
 /** Counts code points, so that no surrogate pair is split. */
@@ -28,7 +29,7 @@ function listTargets(doc: Node): Target[] {
     const label = labels[lineIndex];
     const number = label && !label.isBullet ? label.fullText : "";
     const isHeading = findHeadingType(getLineFormat(line).block) !== null && line.childCount > 0;
-    const text = line.textContent.replaceAll(OBJECT_CHARACTER, "…");
+    const text = readProposedText(line).replaceAll(OBJECT_CHARACTER, "…");
     if (number !== "" || isHeading) targets.push({ position: offset + 1, number, text });
   });
   return targets;

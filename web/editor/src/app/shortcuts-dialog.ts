@@ -8,6 +8,7 @@ export const REPLACE_SHORTCUT = "Mod-h";
 export const REFERENCE_SHORTCUT = "Mod-Alt-r";
 export const FOOTNOTE_SHORTCUT = "Mod-Alt-f";
 export const COMMENT_SHORTCUT = "Mod-Alt-m";
+export const SUGGEST_SHORTCUT = "Mod-Alt-s";
 export const TOOLBAR_SHORTCUT = "Alt-F10";
 export const HELP_SHORTCUT = "Mod-/";
 
@@ -20,6 +21,7 @@ const SHORTCUTS = [
   { label: "Cross-reference", shortcut: REFERENCE_SHORTCUT },
   { label: "Footnote", shortcut: FOOTNOTE_SHORTCUT },
   { label: "Comment", shortcut: COMMENT_SHORTCUT },
+  { label: "Suggest, or edit directly", shortcut: SUGGEST_SHORTCUT },
   ...listShortcuts(),
   { label: "Next cell or clause level", shortcut: "Tab" },
   { label: "Previous cell or clause level", shortcut: "Shift-Tab" },

@@ -20,6 +20,7 @@ import {
   LINK_SHORTCUT,
   REFERENCE_SHORTCUT,
   showShortcutsDialog,
+  SUGGEST_SHORTCUT,
   TOOLBAR_SHORTCUT,
 } from "./shortcuts-dialog.js";
 import { listInsertItems, listNumberingItems, listTableItems } from "./structure-menus.js";
@@ -98,6 +99,22 @@ function createBlockControl(view: EditorView): Control {
   return { element, update };
 }
 
+function createSuggestControl(binding: EditorBinding, liveDocument: EditorContext["liveDocument"]): Control {
+  const control = createButtonControl(binding.view, icons.FilePenLine, {
+    label: "Suggest",
+    shortcut: SUGGEST_SHORTCUT,
+    run: () => {
+      binding.isSuggesting = !binding.isSuggesting;
+      binding.view.focus();
+    },
+    isActive: () => binding.isSuggesting,
+    isEnabled: () => binding.view.editable && liveDocument.role !== "suggester",
+  });
+  control.element.classList.add("suggest-toggle");
+  control.element.append("Suggest");
+  return control;
+}
+
 function createControlGroups({ binding, liveDocument }: EditorContext, openSearch: () => void): Control[][] {
   const { view } = binding;
   const createActionControl = (icon: icons.IconNode, action: Action) =>
@@ -150,6 +167,7 @@ function createControlGroups({ binding, liveDocument }: EditorContext, openSearc
       createMenuControl(view, icons.Plus, "Insert", () => listInsertItems(binding)),
       createMenuControl(view, icons.Table, "Table", () => listTableItems(view)),
     ],
+    [createSuggestControl(binding, liveDocument)],
     [
       createButtonControl(view, icons.Search, {
         label: "Find and replace",
@@ -198,6 +216,7 @@ function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], bi
     [LINK_SHORTCUT]: () => view.editable && (showLinkDialog(view), true),
     [REFERENCE_SHORTCUT]: () => view.editable && (showReferenceDialog(binding), true),
     [FOOTNOTE_SHORTCUT]: () => view.editable && canAddFootnote(view.state) && (showFootnoteDialog(view), true),
+    [SUGGEST_SHORTCUT]: () => view.editable && ((binding.isSuggesting = !binding.isSuggesting), true),
     [HELP_SHORTCUT]: () => (showShortcutsDialog(() => view.focus()), true),
     // Every edit is saved as it is made, so the browser's dialog would only mislead.
     "Mod-s": () => true,

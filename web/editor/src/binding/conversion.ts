@@ -1,4 +1,11 @@
-import { type Attributes, Delta, getAttributeScope, OBJECT_CHARACTER, type Op } from "@lattice-docs/client";
+import {
+  type Attributes,
+  Delta,
+  getAttributeScope,
+  isSuggestionKey,
+  OBJECT_CHARACTER,
+  type Op,
+} from "@lattice-docs/client";
 import { Mark, type Node } from "prosemirror-model";
 import { convertIndexToPosition } from "./line-search.js";
 import { filterAttributes, findObjectKind } from "./objects.js";
@@ -18,6 +25,7 @@ export { convertIndexToPosition };
 /** Typing at the end of a text continues its formats, but not what identifies it, such as a bookmark. */
 export function createMark(key: string, value: unknown): Mark {
   if (key in schema.marks) return schema.mark(key, { value });
+  if (isSuggestionKey(key)) return schema.mark(key === "ins" ? "insertion" : "suggestion", { key, value });
   return schema.mark(getAttributeScope(key) === "inline" ? "attribute" : "anchor", { key, value });
 }
 

@@ -37,6 +37,7 @@ import { SourceTracker } from "./source-tracker.js";
 import { convertLocalTransform, isDomChange } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
 import { isTyping, UndoGrouping } from "./undo-grouping.js";
+import { createCorrection, prepareCompositionMarks, trackLocalEdit } from "../suggestions/local-tracking.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
 const MAX_BUFFERED_EDITS = 500;
@@ -78,6 +79,7 @@ export class EditorBinding {
   #undisplayedChanges: UndisplayedChange[] = [];
   #frameRequestId: number | null = null;
   #lastEditMillis = -Infinity;
+  #isSuggestingByChoice = false;
   #lastRemoteAppendMillis = -Infinity;
 
   constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
@@ -129,6 +131,24 @@ export class EditorBinding {
     return () => this.#updateListeners.delete(listener);
   }
 
+  /** Whether this user's edits become suggestions. It is always true with the role "suggester". */
+  get isSuggesting(): boolean {
+    return this.#isSuggestingByChoice || this.#liveDocument.role === "suggester";
+  }
+
+  set isSuggesting(isSuggesting: boolean) {
+    this.#isSuggestingByChoice = isSuggesting;
+    this.#updateState(this.view.state, []);
+  }
+
+  /** Like `LatticeDocument.acceptSuggestions` or `rejectSuggestions`, and displays its edit. */
+  resolveSuggestions(decision: "accept" | "reject", ids?: readonly string[]): void {
+    const liveDocument = this.#liveDocument;
+    const makeEdit = () =>
+      decision === "accept" ? liveDocument.acceptSuggestions(ids) : liveDocument.rejectSuggestions(ids);
+    this.#applySdkEdit(makeEdit, false);
+  }
+
   undo(): void {
     this.#sourceTracker.forgetCut();
     this.#applySdkEdit(() => this.#liveDocument.undo());
@@ -160,6 +180,10 @@ export class EditorBinding {
     return !isReadOnlyRole(role) && status !== "error" && frozenSeq === null;
   }
 
+  #getSuggestingUser(): string | null {
+    return this.isSuggesting ? this.#liveDocument.user : null;
+  }
+
   #createUndoPlugins(): Plugin[] {
     const undo = () => (this.undo(), true);
     const redo = () => (this.redo(), true);
@@ -171,7 +195,10 @@ export class EditorBinding {
       if (!view.hasFocus()) return true;
       return event.inputType === "historyUndo" ? undo() : redo();
     };
-    const compositionstart = () => this.#undoGrouping.handleCompositionStart();
+    const compositionstart = (view: EditorView) => {
+      this.#undoGrouping.handleCompositionStart();
+      prepareCompositionMarks(view, this.#getSuggestingUser());
+    };
     return [
       keymap({ "Mod-z": undo, "Mod-Shift-z": redo, "Mod-y": redo }),
       new Plugin({ props: { handleDOMEvents: { beforeinput, compositionstart } } }),
@@ -181,17 +208,22 @@ export class EditorBinding {
   #handleLocalTransaction(rootTransaction: Transaction): void {
     if (joinsContainers(rootTransaction)) return;
     completeTransaction(rootTransaction);
-    const { state, transactions } = this.view.state.applyTransaction(rootTransaction);
+    let { state, transactions } = this.view.state.applyTransaction(rootTransaction);
     const followsRemoteEnter = (index: number) =>
       this.#remoteEnters.hasCaretAt(this.#buffer.transformIndex(index), this.#liveDocument.getParticipants());
     // An external paste over a selection is often a revision of it, to which other users' concurrent edits should apply.
     const retainsWords = (transaction: Transaction) =>
       isDomChange(transaction) || this.#sourceTracker.isExternalPaste(transaction);
-    const edit = composeDeltas(
+    const plainEdit = composeDeltas(
       transactions.map((transaction) =>
         convertLocalTransform(transaction, retainsWords(transaction), followsRemoteEnter),
       ),
     );
+    const { edit, correction } = trackLocalEdit(plainEdit, rootTransaction, this.#getSuggestingUser());
+    if (correction.ops.length > 0) {
+      const transaction = createCorrection(this.view.state, state, correction);
+      [state, transactions] = [state.apply(transaction), [...transactions, transaction]];
+    }
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
     if (hasEdit) this.#lastEditMillis = getEditingTimeMillis();
@@ -201,7 +233,8 @@ export class EditorBinding {
     this.#updateState(state, transactions);
     if (hasChangedLineCount) this.#enterHistory.recordEdit(edit, oldState, state);
     // Other clients put a typist's cursor after its insert, which is on the next line after Enter.
-    if (hasEdit ? !isTyping(rootTransaction) || hasChangedLineCount : hasMovedSelection) this.#publishSelection();
+    if (hasEdit ? !isTyping(rootTransaction) || hasChangedLineCount || correction.ops.length > 0 : hasMovedSelection)
+      this.#publishSelection();
   }
 
   #submitEdit(screenEdit: Delta, transaction: Transaction): void {
@@ -220,7 +253,8 @@ export class EditorBinding {
       (isAppend && this.#buffer.startsLineAt(insertIndex));
     // Acknowledgements advance `seq` without a change.
     this.#declareDisplayedSeq();
-    const sources = this.#sourceTracker.takeSources(transaction, screenEdit);
+    // A suggested move leaves its text in place, and inserts text of its own.
+    const sources = this.isSuggesting ? [] : this.#sourceTracker.takeSources(transaction, screenEdit);
     const source = sources.length > 0 ? sources : undefined;
     this.#buffer.rebase(doc, screenEdit, hasPriority, (rebasedEdit) => {
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
@@ -250,7 +284,7 @@ export class EditorBinding {
   }
 
   /** Displays an edit that the SDK makes itself. */
-  #applySdkEdit(makeEdit: () => Delta | null): void {
+  #applySdkEdit(makeEdit: () => Delta | null, movesCaret = true): void {
     if (!this.#isEditable() || this.view.composing) return;
     this.#render();
     this.#runEditOperation(() => {
@@ -258,11 +292,13 @@ export class EditorBinding {
       if (edit === null || edit.ops.length === 0) return;
       const transaction = this.view.state.tr;
       applyDelta(transaction, edit);
-      const caretIndex = convertPositionToIndex(transaction.before, this.view.state.selection.head);
-      const changeEnd = findCaretAfterUndo(edit, transaction.before, caretIndex, this.#enterHistory);
-      transaction.setSelection(
-        TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
-      );
+      if (movesCaret) {
+        const caretIndex = convertPositionToIndex(transaction.before, this.view.state.selection.head);
+        const changeEnd = findCaretAfterUndo(edit, transaction.before, caretIndex, this.#enterHistory);
+        transaction.setSelection(
+          TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
+        );
+      }
       this.#applyWithoutSubmitting(leaveHiddenLine(transaction).scrollIntoView());
       this.#publishSelection();
     });

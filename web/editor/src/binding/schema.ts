@@ -2,6 +2,7 @@ import { type Attributes, getAttributeScope, isValidAttribute, OBJECT_CHARACTER 
 import { type DOMOutputSpec, type Fragment, Mark, type MarkSpec, type Node, Schema } from "prosemirror-model";
 import { filterAttributes, OBJECT_SELECTOR, readObject, renderObject } from "./objects.js";
 import { getTextDirection } from "./text-direction.js";
+import { findDisplayedMark, renderSuggestedText } from "../suggestions/mark-rendering.js";
 
 export const HEADING_TYPES = ["h1", "h2", "h3", "h4", "h5", "h6"] as const;
 export const BLOCK_TYPES = [...HEADING_TYPES, "quote", "ordered", "bullet"] as const;
@@ -87,6 +88,23 @@ function defineAttributeMark(isInclusive: boolean): MarkSpec {
   };
 }
 
+function defineSuggestionMark(isInclusive: boolean): MarkSpec {
+  const toDOM = ({ attrs }: Mark) => {
+    const element = renderSuggestedText({ [attrs.key]: attrs.value as unknown });
+    return { dom: element, contentDOM: element };
+  };
+  return { ...defineAttributeMark(isInclusive), toDOM };
+}
+
+export function isSuggestionMark({ type }: Mark): boolean {
+  return type === schema.marks.insertion || type === schema.marks.suggestion;
+}
+
+/** Returns whether `mark` suggests that its text be inserted or deleted, which does not apply to text that is typed there. */
+export function isTextSuggestionMark(mark: Mark): boolean {
+  return isSuggestionMark(mark) && !(mark.attrs.key as string).startsWith("format:");
+}
+
 /** `color` is #rrggbb. */
 function isDarkColor(color: string): boolean {
   const [red, green, blue] = [1, 3, 5].map((index) => Number.parseInt(color.slice(index, index + 2), 16));
@@ -132,6 +150,7 @@ export const schema = new Schema({
             "data-align": align,
             "data-list": extra.list && "",
             "data-note": extra.note,
+            "data-line-suggestion": findDisplayedMark(extra)?.kind,
           },
           0,
         ];
@@ -167,6 +186,9 @@ export const schema = new Schema({
   marks: {
     container: { attrs: { path: {} }, excludes: "", toDOM: renderContainer },
     anchor: defineAttributeMark(false),
+    // The browser types into the element at the caret, which is that of the suggestion that the typing continues.
+    insertion: defineSuggestionMark(true),
+    suggestion: defineSuggestionMark(false),
     attribute: defineAttributeMark(true),
     link: {
       attrs: { value: {} },

@@ -1,4 +1,4 @@
-import { Delta, splitWords } from "@lattice-docs/client";
+import { Delta, isSuggestedDeletion, splitWords } from "@lattice-docs/client";
 import { alignLines, type TextPair } from "./line-alignment.js";
 
 /** Bounds the time for one pair of texts, which is quadratic in the worst case. Also keeps codes below the surrogates. */
@@ -12,9 +12,15 @@ function getText(inserts: Delta): string {
   return inserts.ops.map(({ insert }) => insert as string).join("");
 }
 
+/** Text whose deletion is suggested cannot stand for equal text that is typed or pasted over it. */
+function restoresText(removed: Delta, inserted: Delta): boolean {
+  const hasDeletion = ({ ops }: Delta) => ops.some(({ attributes }) => isSuggestedDeletion(attributes));
+  return hasDeletion(removed) && !hasDeletion(inserted);
+}
+
 /** Returns the edit that replaces all of `removed` by `inserted`, or only formats it if their text is equal. */
 export function replaceChangedText(removed: Delta, inserted: Delta): Delta {
-  if (getText(removed) === getText(inserted)) return removed.diff(inserted);
+  if (getText(removed) === getText(inserted) && !restoresText(removed, inserted)) return removed.diff(inserted);
   return inserted.concat(new Delta().delete(removed.length()));
 }
 

@@ -148,6 +148,8 @@ function serializeHtml(selection: Selection): DocumentFragment {
   const output = document.createDocumentFragment();
   appendLines(output, nodes, lineElements, structure);
   for (const element of output.querySelectorAll("[hidden]")) element.remove();
+  for (const element of output.querySelectorAll<HTMLElement>('[data-suggestion="deletion"]'))
+    element.style.textDecoration = "line-through";
   for (const table of output.querySelectorAll("table")) {
     table.setAttribute("border", "1");
     table.style.borderCollapse = "collapse";

@@ -43,6 +43,9 @@ export const POINTS_PER_INDENT = 36;
 export function readInlineAttributes(element: Element, style: Style, inherited: Attributes): Attributes {
   // Google Docs states the format of an item's marker on the item.
   if (element.matches("li[aria-level]:has(> p)")) return inherited;
+  // The lines and colors that display a suggestion are no formats.
+  if (element.hasAttribute("data-suggestion"))
+    return { ...inherited, ...parseAttributes(element.getAttribute("data-attributes"), "any") };
   const attributes = { ...inherited, ...TAG_ATTRIBUTES.get(element.localName) };
   const weight = style.get("font-weight");
   // Google Docs wraps everything in <b style="font-weight:normal">.

@@ -43,7 +43,7 @@ const LIBREOFFICE_COMMENT = /<!-- .*?(?:-->|$)(?:(?:(?!<!--).)*?-->)*/gs;
 const WORD_MARKUP = /\bmso-|class="?Mso|urn:schemas-microsoft-com/;
 const IGNORED_SELECTOR = [
   "script, style, title, template, noscript, rp, annotation, input[type=hidden], input[type=password]",
-  "br.Apple-interchange-newline",
+  "br.Apple-interchange-newline, [data-line-end]",
 ].join(", ");
 /** The text that a browser or a layout puts around an element's own. */
 const AFFIXES_BY_SELECTOR = [

@@ -22,7 +22,7 @@ const COMMENT_SELECTOR = [
 /** Markdown writes strikethrough as a bare `<del>`. A tracked one has metadata, or is in a redline or a page of Word. */
 const DELETION_SELECTOR = [
   ".msoDel, .TrackChangeTextDeletion, del:is([cite], [datetime])",
-  "body:has(ins, [class^=Mso], [style*='mso-'], o\\:p) del",
+  "body:has(ins, [class^=Mso], [style*='mso-'], o\\:p) del:not([data-suggestion])",
 ].join(", ");
 
 /** Returns the image that `element` embeds. Any other source would have to be fetched. */

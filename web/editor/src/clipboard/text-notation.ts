@@ -1,6 +1,7 @@
 // The notation of the server's text export, for the formats that change what text means. See docs/history.md.
+import { isSuggestedDeletion } from "@lattice-docs/client";
 import type { MarkType, Node } from "prosemirror-model";
-import { createMark } from "../binding/conversion.js";
+import { createMark, getMarkAttributes } from "../binding/conversion.js";
 import { schema } from "../binding/schema.js";
 
 const SCRIPT_BASES = "0123456789+-−=()";
@@ -8,10 +9,21 @@ const SUPERSCRIPTS = "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾";
 const SUBSCRIPTS = "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎";
 
 export function formatLineText(line: Node): string {
-  return formatGroups(line.children.map(lowerOrdinalSuffix), schema.marks.strike, (nodes, isStruck) => {
-    const text = formatGroups(nodes, schema.marks.script, formatScript);
-    return isStruck ? `[struck: ${text}]` : text;
-  });
+  const isDeleted = ({ marks }: Node) => isSuggestedDeletion(getMarkAttributes(marks));
+  return formatGroups(line.children.map(lowerOrdinalSuffix), isDeleted, (nodes, isGroupDeleted) =>
+    isGroupDeleted ? `[deleted: ${formatStrikes(nodes)}]` : formatStrikes(nodes),
+  );
+}
+
+function formatStrikes(allNodes: readonly Node[]): string {
+  return formatGroups(
+    allNodes,
+    (node) => getMarkValue(node, schema.marks.strike),
+    (nodes, isStruck) => {
+      const text = formatGroups(nodes, (node) => getMarkValue(node, schema.marks.script), formatScript);
+      return isStruck ? `[struck: ${text}]` : text;
+    },
+  );
 }
 
 /** Word raises the suffix of "1st" automatically, which does not change its meaning. */
@@ -28,16 +40,20 @@ function formatScript(nodes: readonly Node[], script: unknown): string {
   return characters.includes(undefined) ? `${prefix}(${text})` : characters.join("");
 }
 
-/** Concatenates the results of `format` for each maximal sequence of `nodes` with one value of `type`. */
+function getMarkValue({ marks }: Node, type: MarkType): unknown {
+  const mark = type.isInSet(marks);
+  return mark && (mark.attrs.value ?? true);
+}
+
+/** Concatenates the results of `format` for each maximal sequence of `nodes` with one result of `getValue`. */
 function formatGroups(
   nodes: readonly Node[],
-  type: MarkType,
+  getValue: (node: Node) => unknown,
   format: (group: readonly Node[], value: unknown) => string,
 ): string {
   const groups: { members: Node[]; value: unknown }[] = [];
   for (const node of nodes) {
-    const mark = type.isInSet(node.marks);
-    const value: unknown = mark && (mark.attrs.value ?? true);
+    const value = getValue(node);
     const lastGroup = groups.at(-1);
     if (lastGroup && lastGroup.value === value) lastGroup.members.push(node);
     else groups.push({ members: [node], value });

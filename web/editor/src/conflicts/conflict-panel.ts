@@ -90,9 +90,10 @@ class ConflictPanel {
     if (choices !== this.#displayedChoices) this.#startDisplayTimer();
     this.#displayedChoices = choices;
     if (conflict === undefined) return;
-    const isResolvable = binding.view.editable && this.#displayTimerId === undefined;
+    const mayResolve = binding.view.editable && liveDocument.role !== "suggester";
+    const isResolvable = mayResolve && this.#displayTimerId === undefined;
     this.#keepButton.disabled = !isResolvable;
-    this.#keepAllButton.disabled = !binding.view.editable;
+    this.#keepAllButton.disabled = !mayResolve;
     this.#users.hidden = conflict.wordings.length >= conflict.users.length;
     if (!this.#users.hidden)
       setText(this.#users, `${describeUsers(conflict.users.map((user) => this.#userNames.getName(user)))}.`);

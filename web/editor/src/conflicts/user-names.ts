@@ -16,16 +16,18 @@ export async function readVisibleNames({ client, liveDocument }: EditorContext):
   return new Map(authors.map(({ user, name }) => [user, name]));
 }
 
-/** The display names of the users of open conflicts, including users who have left. */
+/** The display names of the users of open conflicts or of suggestions, including users who have left. */
 export class UserNames {
   readonly #context: EditorContext;
   readonly #onChange: () => void;
+  readonly #requestNames: typeof readVisibleNames;
   /** A user whose name is being read, or who has none, maps to the ID. */
   readonly #namesByUser = new Map<string, string>();
   /** One request serves all users of a conflict. */
   readonly #scheduleRead = throttleCalls(() => void this.#readNames(), 0);
 
-  constructor(context: EditorContext, onChange: () => void) {
+  constructor(context: EditorContext, onChange: () => void, requestNames = readVisibleNames) {
+    this.#requestNames = requestNames;
     this.#context = context;
     this.#onChange = onChange;
   }
@@ -39,7 +41,7 @@ export class UserNames {
   }
 
   async #readNames(): Promise<void> {
-    for (const [user, name] of await readVisibleNames(this.#context)) this.#namesByUser.set(user, name);
+    for (const [user, name] of await this.#requestNames(this.#context)) this.#namesByUser.set(user, name);
     this.#onChange();
   }
 }

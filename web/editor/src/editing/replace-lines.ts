@@ -2,7 +2,7 @@ import { Fragment, type Mark, type Node, Slice } from "prosemirror-model";
 import { type EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
 import { createInlineNodes } from "../binding/conversion.js";
-import { createLine, getLineFormat } from "../binding/schema.js";
+import { createLine, getLineFormat, isTextSuggestionMark } from "../binding/schema.js";
 import { crossesContainers, getContinuedFormat, moveToContainer, omitAnchors } from "../structure/containers.js";
 import { deleteRange } from "./delete-range.js";
 import { clampToText, type TextRange } from "./text-range.js";
@@ -11,7 +11,8 @@ import { clampToText, type TextRange } from "./text-range.js";
 export function getTypingMarks({ doc, storedMarks }: EditorState, range: TextRange): readonly Mark[] {
   const { from, to } = clampToText(doc, range);
   const $from = doc.resolve(from);
-  return storedMarks ?? (from < to ? $from.marksAcross(doc.resolve(to)) : null) ?? $from.marks();
+  const marks = storedMarks ?? (from < to ? $from.marksAcross(doc.resolve(to)) : null) ?? $from.marks();
+  return marks.filter((mark) => !isTextSuggestionMark(mark));
 }
 
 /** Returns `range`, or if it touches several cells or notes, deletes it and returns the caret. */

@@ -1,4 +1,4 @@
-import type { ExportFormat } from "@lattice-docs/client";
+import type { DocumentHistory, ExportFormat } from "@lattice-docs/client";
 import type { EditorContext } from "../app/context.js";
 import { createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
@@ -15,7 +15,24 @@ export async function downloadExport(
 ): Promise<void> {
   const comments = format === "docx" && seq === null ? await selectExportedComments(context) : "shared";
   if (comments === null) return;
-  const { client, liveDocument, notices } = context;
+  const { liveDocument } = context;
+  return downloadFile(context, `${seq === null ? "" : `-v${seq}`}.${FILE_EXTENSIONS[format]}`, async (history) => {
+    if (seq === null && liveDocument.frozenSeq === null) await liveDocument.waitUntilSaved();
+    const selector = seq === null ? undefined : { seq };
+    return format === "docx" ? history.exportDocx(selector, { comments }) : history.exportDocument(format, selector);
+  });
+}
+
+/** Downloads the changes between two versions as a Word file. */
+export function downloadRedline(context: EditorContext, from: number, to: number): Promise<void> {
+  return downloadFile(context, `-v${from}-v${to}.docx`, (history) => history.exportRedline(from, to));
+}
+
+async function downloadFile(
+  { client, liveDocument, notices }: EditorContext,
+  nameSuffix: string,
+  readFile: (history: DocumentHistory) => Promise<BlobPart>,
+): Promise<void> {
   const history = client.getHistory(liveDocument.id, liveDocument.generation);
   const reportDelay = () =>
     notices.show("export", {
@@ -24,16 +41,11 @@ export async function downloadExport(
     });
   const noticeTimer = setTimeout(reportDelay, EXPORT_NOTICE_DELAY_MILLIS);
   try {
-    if (seq === null && liveDocument.frozenSeq === null) await liveDocument.waitUntilSaved();
-    const selector = seq === null ? undefined : { seq };
-    const content = await (format === "docx"
-      ? history.exportDocx(selector, { comments })
-      : history.exportDocument(format, selector));
+    const content = await readFile(history);
     notices.hide("export");
     // This type keeps a browser from ever rendering the file in the editor's origin.
     const href = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));
-    const download = `${liveDocument.id}${seq === null ? "" : `-v${seq}`}.${FILE_EXTENSIONS[format]}`;
-    createElement("a", { href, download }).click();
+    createElement("a", { href, download: liveDocument.id + nameSuffix }).click();
     URL.revokeObjectURL(href);
   } catch (error) {
     notices.show("export", { title: "The export failed.", message: describeError(error) });

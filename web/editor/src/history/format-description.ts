@@ -20,6 +20,7 @@ const LINE_CHANGES: Record<string, readonly [string, string]> = {
   cellWidth: ["width changed", "width changed"],
   style: ["style changed", "style changed"],
 };
+const SUGGESTION_NAMES: Record<string, string> = { ins: "insertion", del: "deletion", format: "format" };
 const BLOCK_NAMES: Record<string, string> = { ordered: "clause", bullet: "bullet", quote: "quotation" };
 
 /** By attribute, the users whom a description names. */
@@ -60,6 +61,8 @@ function describeMark(key: string, value: Attributes[string]): string {
     return `set to ${getPropertyNames({ ...DEFAULT_LINE_FORMAT, [key]: value })[key as "block" | "indent" | "align"]}`;
   }
   if (key in LINE_CHANGES) return LINE_CHANGES[key]![Number(value === null)]!;
+  const suggestionName = SUGGESTION_NAMES[key.split(":")[0]!];
+  if (suggestionName) return value === null ? `suggested ${suggestionName} resolved` : `${suggestionName} suggested`;
   const name = MARK_NAMES[key.split(":")[0]!] ?? key;
   if (value === null) return `${name} removed`;
   if (key === "script") return `${value as string}script added`;

@@ -27,6 +27,13 @@ export function showFreezeDialog(history: DocumentHistory, context: EditorContex
       " Freeze even if people are still typing, with changes that I have not seen",
     ),
   );
+  const includesSuggestions = createElement("input", { type: "checkbox" });
+  const suggestionChoice = createElement(
+    "label",
+    { hidden: true },
+    includesSuggestions,
+    " Freeze with the open suggestions as they are",
+  );
   const updateSummary = () => {
     const version = includesLatest.checked ? "the latest version" : `version ${reviewedSeq}`;
     summary.textContent = `This freezes ${version}. Nobody can edit the document afterwards, and this cannot be undone.`;
@@ -53,11 +60,16 @@ export function showFreezeDialog(history: DocumentHistory, context: EditorContex
         notices,
         signal,
         outcomeHint: "If it does, the status changes to “Frozen for signing”.",
-        sendRequest: () => history.freezeDocument(version, { signal, ignoreConflicts }),
+        sendRequest: () =>
+          history.freezeDocument(version, { signal, ignoreConflicts, ignoreSuggestions: includesSuggestions.checked }),
       });
     } catch (cause) {
       // The freeze waits for the owner's checks, which may find a conflict that the list lacked.
       if (cause instanceof LatticeError && cause.code === "open_conflicts") await conflictReview.requireAcceptance();
+      if (cause instanceof LatticeError && cause.code === "open_suggestions") {
+        suggestionChoice.hidden = false;
+        throw new Error("Not frozen: the document has open suggestions. Accept or reject them first.", { cause });
+      }
       if (!isSeqMismatch(cause)) throw cause;
       await showLaterChanges();
       throw new Error(`Not frozen: the document changed after version ${seq}. Review the changes, then freeze again.`, {
@@ -69,7 +81,7 @@ export function showFreezeDialog(history: DocumentHistory, context: EditorContex
   updateSummary();
   showDialog({
     title: "Freeze for signing",
-    content: [summary, review, conflictReview.element],
+    content: [summary, review, conflictReview.element, suggestionChoice],
     submit: { label: "Freeze", run },
     onClose: () => binding.view.focus(),
   });

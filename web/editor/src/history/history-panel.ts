@@ -1,16 +1,17 @@
-import { isReadOnlyRole, type DocumentHistory, type Version } from "@lattice-docs/client";
+import { type DocumentHistory, isEditorRole, isReadOnlyRole, type Version } from "@lattice-docs/client";
 import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
 import { createButton, createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
 import { readVisibleNames } from "../conflicts/user-names.js";
-import { downloadExport } from "./download-export.js";
+import { downloadExport, downloadRedline } from "./download-export.js";
 import { showFreezeDialog } from "./freeze-dialog.js";
 import { showNameDialog, showRestoreDialog } from "./version-dialogs.js";
 import { formatTime } from "./version-label.js";
 import { VersionList } from "./version-list.js";
 import { VersionPreview } from "./version-preview.js";
+import { showReturnedDraftDialog } from "../suggestions/returned-draft-dialog.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 /** A change of a name has no event, so the list is also reloaded at this age. */
@@ -111,9 +112,16 @@ export class HistoryPanel {
   #showVersion(version: Version, previousVersion: Version | undefined): void {
     const { liveDocument } = this.#context;
     const buttons: HTMLElement[] = [];
-    if (!isReadOnlyRole(liveDocument.role)) {
+    if (isEditorRole(liveDocument.role)) {
       buttons.push(createButton("Name…", () => this.#nameVersion(version)));
       if (liveDocument.frozenSeq === null) buttons.push(this.#restoreButton);
+    }
+    const downloadChanges = () => void downloadRedline(this.#context, this.preview.baseSeq ?? version.seq, version.seq);
+    buttons.push(createButton("Export redline", downloadChanges));
+    if (!isReadOnlyRole(liveDocument.role) && liveDocument.frozenSeq === null) {
+      const importDraft = () =>
+        showReturnedDraftDialog(this.#history, this.#context, version, () => this.#showLiveDocument());
+      buttons.push(createButton("Import returned file…", importDraft));
     }
     buttons.push(createButton("Back to document", () => this.#showLiveDocument()));
     this.#setSelection(version);

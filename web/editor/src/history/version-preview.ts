@@ -11,6 +11,8 @@ export class VersionPreview {
   readonly element: HTMLElement;
   /** The version on the screen: null while the preview is hidden, loading or has failed. */
   displayedSeq: number | null = null;
+  /** The version that it is compared with, if any. */
+  baseSeq: number | null = null;
   /** Those of the version on the screen. */
   passages: readonly Passage[] = [];
   readonly #history: DocumentHistory;
@@ -81,6 +83,7 @@ export class VersionPreview {
 
   async #loadVersion(seq: number, baseSeq: number | null): Promise<void> {
     const requestNumber = this.#clearPage();
+    this.baseSeq = baseSeq;
     try {
       const passages = await this.#readPassages(seq, baseSeq);
       if (requestNumber !== this.#requestNumber) return;

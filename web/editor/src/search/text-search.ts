@@ -1,10 +1,11 @@
-import { Delta } from "@lattice-docs/client";
-import type { Node } from "prosemirror-model";
+import { Delta, isSuggestedDeletion, isSuggestionKey } from "@lattice-docs/client";
+import { Fragment, type Node } from "prosemirror-model";
 import { SearchQuery } from "prosemirror-search";
 import { EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { convertIndexToPosition, convertPositionToIndex, getInlineAttributes } from "../binding/conversion.js";
 import { applyDelta } from "../binding/delta-step.js";
 import type { TextRange } from "../editing/text-range.js";
+import { filterAttributes } from "../binding/objects.js";
 
 export interface SearchOptions {
   readonly matchesCase: boolean;
@@ -22,7 +23,7 @@ function createPattern(text: string, { matchesWholeWords }: SearchOptions): stri
   return matchesWholeWords && text !== "" ? `(?<!${WORD_CHARACTER})${pattern}(?!${WORD_CHARACTER})` : pattern;
 }
 
-/** Finds literal text. It searches each version of a line once, so an edit costs a search of the changed lines only. */
+/** Finds literal text, and skips text whose deletion is suggested. It searches each version of a line once, so an edit costs a search of the changed lines only. */
 export class TextSearch {
   readonly #query: SearchQuery;
   readonly #matchesByLine = new WeakMap<Node, readonly TextRange[]>();
@@ -47,10 +48,23 @@ export class TextSearch {
   #searchLine(line: Node): readonly TextRange[] {
     const cached = this.#matchesByLine.get(line);
     if (cached) return cached;
-    const state = EditorState.create({ doc: line });
+    const nodes: Node[] = [];
+    const gaps: { readonly offset: number; readonly length: number }[] = [];
+    let skippedLength = 0;
+    line.forEach((node, offset) => {
+      if (!isSuggestedDeletion(getInlineAttributes(node))) {
+        nodes.push(node);
+        return;
+      }
+      gaps.push({ offset: offset - skippedLength, length: node.nodeSize });
+      skippedLength += node.nodeSize;
+    });
+    const restoreOffset = (offset: number) =>
+      gaps.reduce((sum, gap) => sum + (gap.offset <= offset ? gap.length : 0), offset);
+    const state = EditorState.create({ doc: gaps.length === 0 ? line : line.copy(Fragment.fromArray(nodes)) });
     const matches: TextRange[] = [];
     for (let match = this.#query.findNext(state); match; match = this.#query.findNext(state, match.to))
-      matches.push({ from: match.from, to: match.to });
+      matches.push({ from: restoreOffset(match.from), to: restoreOffset(match.to - 1) + 1 });
     this.#matchesByLine.set(line, matches);
     return matches;
   }
@@ -70,7 +84,8 @@ export function replaceMatches(state: EditorState, matches: readonly TextRange[]
     const [line, offset] = [doc.child(lineIndex), from - linePosition - 1];
     if (line.textBetween(offset, offset + to - from) === text) continue;
     edit.retain(from - lineIndex - 1 - endIndex);
-    edit.insert(text, getInlineAttributes(line.nodeAt(offset)!)).delete(to - from);
+    const formats = filterAttributes(getInlineAttributes(line.nodeAt(offset)!), (key) => !isSuggestionKey(key));
+    edit.insert(text, formats).delete(to - from);
     endIndex = to - lineIndex - 1;
   }
   const transaction = applyDelta(state.tr, edit);

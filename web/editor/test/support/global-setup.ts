@@ -4,7 +4,14 @@ import type { AddressInfo } from "node:net";
 import type { TestProject } from "vitest/node";
 import { startLocalCluster } from "../../../test-support/local-cluster.js";
 
-const USER_ROLES = { alice: "editor", bob: "editor", carol: "editor", victor: "viewer", operator: "admin" } as const;
+const USER_ROLES = {
+  alice: "editor",
+  bob: "editor",
+  carol: "editor",
+  sam: "suggester",
+  victor: "viewer",
+  operator: "admin",
+} as const;
 
 export type User = keyof typeof USER_ROLES;
 

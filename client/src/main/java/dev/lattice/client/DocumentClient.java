@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * EditSender} decides when pending edits are sent.
  */
 public final class DocumentClient {
-    static final Set<String> READ_ONLY_ROLES = Set.of("viewer", "commenter", "suggester");
+    static final Set<String> READ_ONLY_ROLES = Set.of("viewer", "commenter");
     private static final long NOT_CATCHING_UP = Long.MAX_VALUE;
 
     private final ClientEnvironment environment;

@@ -31,11 +31,12 @@ final class ContentMapper {
         var template = new Template.Builder(document.templateParts(), meter);
         var notes = new NoteMapper(document);
         List<DraftLine> lines = LineFlattener.flattenDocument(document, notes, template, meter, omissions);
-        ListMapper.mapLines(lines);
+        ListMapper.mapLines(lines, omissions);
         var references = new ReferenceMapper(template, omissions);
         lines.forEach(new RunMapper(template, notes, references, omissions)::mapLine);
         notes.trimBodies(lines);
         references.resolveReferences(lines, document.templateParts());
+        SuggestionMapper.assignIds(lines);
         addLargeValues(lines, template, omissions);
         var mapper = new ContentMapper(meter);
         visitPieces(lines, mapper::appendText);

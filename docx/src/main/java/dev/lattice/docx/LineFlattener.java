@@ -3,6 +3,7 @@ package dev.lattice.docx;
 import dev.lattice.docx.model.Block;
 import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.ParagraphFormat;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.model.WordDocument;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.ot.Attributes;
@@ -20,7 +21,7 @@ final class LineFlattener {
     private static final int MAX_CELL_WIDTH = 100_000;
     private static final int LINE_BYTES = 400;
     private static final Block.Paragraph EMPTY_PARAGRAPH =
-            new Block.Paragraph(ParagraphFormat.PLAIN, null, List.of(), Element.ABSENT);
+            new Block.Paragraph(ParagraphFormat.PLAIN, null, List.of(), Element.ABSENT, Tracking.NONE, null);
 
     private final Template.Builder template;
     private final MemoryMeter meter;

@@ -1,5 +1,6 @@
 package dev.lattice.docx;
 
+import dev.lattice.docx.model.Block;
 import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.ListLabel;
 import dev.lattice.docx.model.ParagraphFormat;
@@ -14,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Sets the {@code block}, {@code list}, {@code indent} and {@code align} of each line. Hidden paragraphs and LISTNUM fields
@@ -26,59 +28,69 @@ final class ListMapper {
 
     private ListMapper() {}
 
-    static void mapLines(List<DraftLine> lines) {
+    static void mapLines(List<DraftLine> lines, Omissions omissions) {
         Set<String> literalCounterIds = new HashSet<>();
         var listAttributes = new IdentityHashMap<ListDefinition, Attributes>();
         var counter = new ClauseCounter();
         for (DraftLine line : lines) {
             ListLabel source = line.paragraph.label();
-            if (source != null && isCounted(source)) {
+            if (source != null) {
                 Label label = source.label();
                 ListDefinition list = label.getList();
                 if (listAttributes
                                 .computeIfAbsent(list, ListMapper::createListAttribute)
                                 .isEmpty()
-                        || !counter.countItem(list, label.getLevelIndex())
+                        || !counter.labelItem(
+                                        list,
+                                        label.getLevelIndex(),
+                                        line.paragraph.tracking().isDeleted())
                                 .getText()
                                 .equals(label.getText())) {
                     literalCounterIds.add(list.counterId());
                 }
             }
         }
+        Function<ListDefinition, Attributes> mapList = list -> literalCounterIds.contains(list.counterId())
+                ? Attributes.NONE
+                : listAttributes.computeIfAbsent(list, ListMapper::createListAttribute);
         for (DraftLine line : lines) {
-            ListLabel label = line.paragraph.label();
-            ParagraphFormat format = line.paragraph.format();
-            String block = findStyleBlock(line);
-            if (label != null
-                    && isCounted(label)
-                    && !literalCounterIds.contains(label.label().getList().counterId())) {
-                line.attributes = line.attributes.withAll(
-                        listAttributes.getOrDefault(label.label().getList(), Attributes.NONE));
-                if (label.label().getLevel().isBullet()) {
-                    block = "bullet";
-                } else if (!block.startsWith("h")) {
-                    block = "ordered";
-                }
+            Attributes attributes = mapParagraph(line.paragraph, mapList);
+            var change = line.paragraph.change();
+            if (change != null) {
+                attributes = SuggestionMapper.addFormatMark(
+                        attributes, mapParagraph(change.previous(), mapList), change.author());
+                omissions.addOmissions(Omission.TRACKED_FORMATS, attributes.hasSuggestion() ? 0 : 1);
             }
-            int indent = label != null
-                    ? label.label().getLevelIndex()
-                    : Math.round((float) format.indentTwips() / DocxFormat.INDENT_TWIPS);
-            if (!block.isEmpty()) {
-                line.attributes = line.attributes.with("block", block);
-            }
-            if (indent > 0) {
-                line.attributes = line.attributes.with("indent", Math.min(indent, ListDefinition.LEVEL_COUNT - 1));
-            }
-            if (format.alignment() != ParagraphFormat.Alignment.DEFAULT) {
-                line.attributes =
-                        line.attributes.with("align", format.alignment().name().toLowerCase(Locale.ROOT));
-            }
+            line.attributes = SuggestionMapper.addMarks(line.attributes.withAll(attributes), line.paragraph.tracking());
         }
     }
 
-    /** The label of a paragraph whose deletion is tracked becomes struck text, and the list is counted without it. */
-    private static boolean isCounted(ListLabel label) {
-        return !label.format().hasEffect(Effect.DELETED);
+    /** @param mapList returns no attribute for a list whose labels become text */
+    private static Attributes mapParagraph(Block.Paragraph paragraph, Function<ListDefinition, Attributes> mapList) {
+        ListLabel label = paragraph.label();
+        ParagraphFormat format = paragraph.format();
+        String block = findStyleBlock(paragraph);
+        Attributes attributes =
+                label == null ? Attributes.NONE : mapList.apply(label.label().getList());
+        if (label != null && !attributes.isEmpty()) {
+            if (label.label().getLevel().isBullet()) {
+                block = "bullet";
+            } else if (!block.startsWith("h")) {
+                block = "ordered";
+            }
+        }
+        int indent = label != null
+                ? label.label().getLevelIndex()
+                : Math.round((float) format.indentTwips() / DocxFormat.INDENT_TWIPS);
+        if (!block.isEmpty()) {
+            attributes = attributes.with("block", block);
+        }
+        if (indent > 0) {
+            attributes = attributes.with("indent", Math.min(indent, ListDefinition.LEVEL_COUNT - 1));
+        }
+        return format.alignment() == ParagraphFormat.Alignment.DEFAULT
+                ? attributes
+                : attributes.with("align", format.alignment().name().toLowerCase(Locale.ROOT));
     }
 
     private static Attributes createListAttribute(ListDefinition list) {
@@ -87,20 +99,19 @@ final class ListMapper {
     }
 
     /** Returns a heading, {@code quote} or the empty string. */
-    private static String findStyleBlock(DraftLine line) {
-        ParagraphFormat format = line.paragraph.format();
+    private static String findStyleBlock(Block.Paragraph paragraph) {
+        ParagraphFormat format = paragraph.format();
         if (List.of("quote", "intense quote", "quotations", "block text").contains(format.styleName())) {
             return "quote";
         }
         int level = format.styleName().equals("title") ? 0 : format.outlineLevel();
-        boolean isPlainHeading =
-                line.paragraph.label() == null && format.styleName().startsWith("heading ");
-        return level < HEADING_LEVEL_COUNT && (isPlainHeading || isCaption(line)) ? "h" + (level + 1) : "";
+        boolean isPlainHeading = paragraph.label() == null && format.styleName().startsWith("heading ");
+        return level < HEADING_LEVEL_COUNT && (isPlainHeading || isCaption(paragraph)) ? "h" + (level + 1) : "";
     }
 
     /** Contracts also use heading styles to number whole clauses. */
-    private static boolean isCaption(DraftLine line) {
-        List<Inline.Run> runs = line.paragraph.inlines().stream()
+    private static boolean isCaption(Block.Paragraph paragraph) {
+        List<Inline.Run> runs = paragraph.inlines().stream()
                 .filter(Inline.Run.class::isInstance)
                 .map(Inline.Run.class::cast)
                 .toList();

@@ -4,9 +4,12 @@ import java.util.Locale;
 
 /** What an import does not keep as the file has it, most serious first. The codes are stable; see docs/docx.md. */
 public enum Omission {
-    TRACKED_CHANGES(
-            "Tracked changes were neither accepted nor rejected: insertions are underlined and deletions are struck through, as ordinary formats."),
-    TRACKED_FORMATS("Tracked changes of formatting show the new format."),
+    TRACKED_CHANGES("Tracked changes within equations are no suggestions, so check them."),
+    TRACKED_FORMATS("Tracked changes of spacing, tables and sections show the new format."),
+    CHANGED_HEADERS(
+            "The headers or footers differ from those that were sent. They stay as they were, so compare them in Word."),
+    CHANGED_SUGGESTIONS(
+            "Some formats that were sent as suggestions have come back changed. They stay as they were suggested."),
     COMMENTS("Comments were left out."),
     EMBEDDED_CONTENT("Embedded files, charts and diagrams were left out, with their text."),
     HIDDEN_TEXT("Hidden text was left out."),
@@ -37,6 +40,14 @@ public enum Omission {
 
     public String getCode() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Returns whether a returned draft can have changes in what this omits, which no suggestion then shows. */
+    public boolean hidesChanges() {
+        return switch (this) {
+            case TRACKED_CHANGES, TRACKED_FORMATS, COMMENTS, EMBEDDED_CONTENT, HIDDEN_TEXT, IMAGES -> true;
+            default -> false;
+        };
     }
 
     public String getMessage() {

@@ -5,6 +5,7 @@ import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.ListLabel;
 import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Schema;
@@ -47,7 +48,9 @@ final class RunMapper {
         if (label != null && hasLiteralLabel && !label.label().getText().isBlank()) {
             omissions.addOmissions(Omission.NUMBERING, label.label().getLevel().isBullet() ? 0 : 1);
             line.pieces.add(new Piece(label.label().getText(), mapFormat(line, base, label.format(), null)));
-            line.pieces.add(new Piece(label.label().getSeparator(), Attributes.NONE));
+            line.pieces.add(new Piece(
+                    label.label().getSeparator(),
+                    SuggestionMapper.addMarks(Attributes.NONE, label.format().tracking())));
         }
         references.startLine(line);
         Inline previous = null;
@@ -130,9 +133,19 @@ final class RunMapper {
 
     private Attributes mapFormat(DraftLine line, Element base, RunFormat format, @Nullable String target) {
         Attributes link = mapLink(target);
+        Attributes attributes = mapEffects(line, base, format, !link.isEmpty());
+        Tracking.FormatChange<RunFormat> change = format.change();
+        if (change != null) {
+            attributes = SuggestionMapper.addFormatMark(
+                    attributes, mapEffects(line, base, change.previous(), !link.isEmpty()), change.author());
+        }
+        return SuggestionMapper.addMarks(attributes, format.tracking()).withAll(link);
+    }
+
+    private Attributes mapEffects(DraftLine line, Element base, RunFormat format, boolean isLink) {
         boolean isBase = format.properties().children().equals(base.children());
-        var key = new FormatKey(format, line.attributes.getString("block"), !link.isEmpty(), isBase);
-        return mappedFormats.computeIfAbsent(key, this::createAttributes).withAll(link);
+        return mappedFormats.computeIfAbsent(
+                new FormatKey(format, line.attributes.getString("block"), isLink, isBase), this::createAttributes);
     }
 
     private Attributes createAttributes(FormatKey key) {
@@ -145,8 +158,8 @@ final class RunMapper {
                 attributes = switch (effect) {
                     case BOLD -> attributes.with("bold", true);
                     case ITALIC -> attributes.with("italic", true);
-                    case UNDERLINE, INSERTED -> attributes.with("underline", true);
-                    case STRIKE, DELETED -> attributes.with("strike", true);
+                    case UNDERLINE -> attributes.with("underline", true);
+                    case STRIKE -> attributes.with("strike", true);
                     case SUPERSCRIPT -> attributes.with("script", "super");
                     case SUBSCRIPT -> attributes.with("script", "sub");
                     case CAPITALS -> attributes.with("caps", true);

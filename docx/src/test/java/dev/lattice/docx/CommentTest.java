@@ -129,7 +129,7 @@ class CommentTest {
 
     private static DocxImport importExport(Delta content, List<CommentThread> threads) {
         var output = new ByteArrayOutputStream();
-        DocxExport.writeFile(content.getComponents(), threads, output, byteCount -> {});
+        DocxExport.writeFile(content.getComponents(), threads, Map.of(), output, byteCount -> {});
         return DocxImport.convertFile(output.toByteArray(), byteCount -> {});
     }
 

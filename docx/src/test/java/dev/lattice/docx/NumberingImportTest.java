@@ -145,7 +145,7 @@ class NumberingImportTest {
         assertThat(renderLines(new TestFile(body)
                         .withPart("numbering", createList(1, CLAUSE_LEVELS))
                         .importFile()))
-                .containsExactly("[1]", "2\t", "[2]");
+                .containsExactly("[1]", "[2]", "[2]");
     }
 
     @Test

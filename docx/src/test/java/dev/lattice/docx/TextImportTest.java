@@ -64,7 +64,7 @@ class TextImportTest {
                 Arguments.of("<r><drawing><x:chart/></drawing></r>", "", Omission.EMBEDDED_CONTENT),
                 Arguments.of("<bookmarkStart @name='Fees'/><bookmarkStart @name='_GoBack'/>", "", Omission.BOOKMARKS),
                 Arguments.of(
-                        createRun("<rPrChange><rPr><vanish/></rPr></rPrChange>", "Fee"),
+                        "<pPr><pPrChange><pPr><keepNext/></pPr></pPrChange></pPr>" + createRun("Fee"),
                         "Fee",
                         Omission.TRACKED_FORMATS),
                 Arguments.of(createField("HYPERLINK \"javascript:run()\"", createRun("Run")), "Run", Omission.LINKS),
@@ -81,25 +81,6 @@ class TextImportTest {
 
         assertThat(decodeDisplayedContent(result).getInsertedText()).isEqualTo(expectedText + "\n");
         assertThat(result.omissions()).isEqualTo(Map.of(expectedOmission, 1));
-    }
-
-    @Test
-    void neitherAcceptsNorRejectsTrackedChanges() {
-        DocxImport result = new TestFile(
-                        "<p><del><r><delText>30</delText></r></del><ins>" + createRun("60") + "</ins></p>"
-                                + "<tbl><tr><trPr><del/></trPr><tc>" + createParagraph("", "Row") + "</tc></tr></tbl>")
-                .importFile();
-
-        assertThat(decodeDisplayedContent(result))
-                .isEqualTo(Delta.builder()
-                        .insert("30", Attributes.of("strike", true))
-                        .insert("60", Attributes.of("underline", true))
-                        .insert("\n")
-                        .insert("Row", Attributes.of("strike", true))
-                        .insert("\n", Attributes.of("cell", "t1/0/0"))
-                        .insert("\n")
-                        .build());
-        assertThat(result.omissions()).containsEntry(Omission.TRACKED_CHANGES, 3);
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.lattice.history;
 
 import static dev.lattice.history.ChangeList.NO_AUTHOR;
 
-import dev.lattice.ot.WordBoundaries;
 import java.util.List;
 
 /** Who changed which words of two versions. The untouched rest of a changed word is credited to an edit of that word. */
@@ -91,7 +90,7 @@ final class ChangeAuthors {
 
     /** Returns the index of the edit in {@code direction} that continued a word at {@code laterPosition}, or else deleted its rest. */
     private int findWordEdit(int spanIndex, int direction, int laterPosition) {
-        int preferredKind = WordBoundaries.isBoundary(later, laterPosition) ? ChangeList.DELETE : ChangeList.INSERT;
+        int preferredKind = later.isWordBoundary(laterPosition) ? ChangeList.DELETE : ChangeList.INSERT;
         int nearestIndex = spanIndex;
         for (int index = spanIndex + direction;
                 index >= 0 && edits.getKind(index) != ChangeList.RETAIN;
@@ -105,7 +104,6 @@ final class ChangeAuthors {
     }
 
     private boolean isBoundary(int offset) {
-        return WordBoundaries.isBoundary(earlier, earlierIndex + offset)
-                && WordBoundaries.isBoundary(later, laterIndex + offset);
+        return earlier.isWordBoundary(earlierIndex + offset) && later.isWordBoundary(laterIndex + offset);
     }
 }

@@ -1,6 +1,9 @@
 package dev.lattice.history;
 
 import dev.lattice.ot.Document;
+import dev.lattice.ot.SuggestionMark;
+import dev.lattice.ot.WordBoundaries;
+import java.util.BitSet;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -11,9 +14,21 @@ final class ChunkedText implements CharSequence {
 
     private final String[] chunks;
     private final int length;
+    private final BitSet deletionEdges = new BitSet(0);
 
     ChunkedText(Document content) {
         this(content.getLength(), content::getText);
+        var scan = new Object() {
+            int index;
+            boolean isDeleted;
+        };
+        content.visitFormats((attributes, runLength) -> {
+            if (SuggestionMark.isDeleted(attributes) != scan.isDeleted) {
+                deletionEdges.set(scan.index);
+                scan.isDeleted = !scan.isDeleted;
+            }
+            scan.index += runLength;
+        });
     }
 
     ChunkedText(String text) {
@@ -25,6 +40,11 @@ final class ChunkedText implements CharSequence {
         chunks = IntStream.iterate(0, start -> start < length, start -> start + CHUNK_LENGTH)
                 .mapToObj(start -> readRange.apply(start, Math.min(length, start + CHUNK_LENGTH)))
                 .toArray(String[]::new);
+    }
+
+    /** Returns whether a word starts or ends at {@code index}. A suggested deletion is no part of the word that replaces it. */
+    boolean isWordBoundary(int index) {
+        return WordBoundaries.isBoundary(this, index) || deletionEdges.get(index);
     }
 
     @Override

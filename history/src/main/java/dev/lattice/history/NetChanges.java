@@ -3,7 +3,6 @@ package dev.lattice.history;
 import static dev.lattice.history.ChangeList.NO_AUTHOR;
 
 import dev.lattice.history.WordEditors.Separation;
-import dev.lattice.ot.WordBoundaries;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +28,13 @@ final class NetChanges {
                 builder.addRetain(span);
             } else {
                 Span previous = index == 0 ? Span.SENTINEL : spans.get(index - 1);
-                Separation first = editors.findChangeBefore(previous, span, WordBoundaries.isBoundary(text, start));
+                Separation first = editors.findChangeBefore(previous, span, text.isWordBoundary(start));
                 while (inserters[index + 1] == inserters[index]
                         && spans.get(index + 1).getFirstId() == span.getLastId() + 1) {
                     span = spans.get(++index);
                     end += span.length();
                 }
-                Separation last =
-                        editors.findChangeAfter(span, spans.get(index + 1), WordBoundaries.isBoundary(text, end));
+                Separation last = editors.findChangeAfter(span, spans.get(index + 1), text.isWordBoundary(end));
                 builder.addInsert(text, start, end, inserters[index], first, last);
             }
             start = end;
@@ -79,7 +77,7 @@ final class NetChanges {
     /** Returns whether one word contains the characters from {@code start} through {@code end}. */
     private static boolean isWithinWord(ChunkedText text, int start, int end) {
         for (int index = end; index > start; index--) {
-            if (WordBoundaries.isBoundary(text, index)) {
+            if (text.isWordBoundary(index)) {
                 return false;
             }
         }
@@ -93,13 +91,13 @@ final class NetChanges {
         if (first != null) {
             do {
                 index++;
-            } while (index < end && !WordBoundaries.isBoundary(text, index));
+            } while (index < end && !text.isWordBoundary(index));
             Separation latest = last != null && index == end && last.ordinal() > first.ordinal() ? last : first;
             changes.addSpan(ChangeList.INSERT, latest.author(), index - start);
         }
         if (last != null && index < end) {
             int wordStart = end - 1;
-            while (wordStart > index && !WordBoundaries.isBoundary(text, wordStart)) {
+            while (wordStart > index && !text.isWordBoundary(wordStart)) {
                 wordStart--;
             }
             changes.addSpan(ChangeList.INSERT, inserter, wordStart - index);

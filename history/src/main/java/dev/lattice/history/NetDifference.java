@@ -1,6 +1,5 @@
 package dev.lattice.history;
 
-import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +154,6 @@ final class NetDifference {
     }
 
     private boolean isBoundary(int earlierIndex, int laterIndex) {
-        return WordBoundaries.isBoundary(earlier, earlierIndex) && WordBoundaries.isBoundary(later, laterIndex);
+        return earlier.isWordBoundary(earlierIndex) && later.isWordBoundary(laterIndex);
     }
 }

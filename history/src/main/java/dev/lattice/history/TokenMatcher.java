@@ -3,7 +3,6 @@ package dev.lattice.history;
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.DiffAlgorithmListener;
 import com.github.difflib.algorithm.myers.MyersDiff;
-import dev.lattice.ot.WordBoundaries;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -109,8 +108,7 @@ final class TokenMatcher {
         List<Token> tokens = new ArrayList<>();
         int tokenStart = start;
         for (int index = start + 1; index <= end; index++) {
-            if (index == end
-                    || (unit == Unit.LINE ? text.charAt(index - 1) == '\n' : WordBoundaries.isBoundary(text, index))) {
+            if (index == end || (unit == Unit.LINE ? text.charAt(index - 1) == '\n' : text.isWordBoundary(index))) {
                 String tokenText = text.subSequence(tokenStart, index);
                 // Among words, a newline keeps a change within its line.
                 if (!tokenText.isBlank() || (unit == Unit.WORD && tokenText.equals("\n"))) {

@@ -38,6 +38,19 @@ class RedlineTest {
     }
 
     @Test
+    void doesNotJoinASuggestedDeletionAndItsReplacement() {
+        Delta suggestion = Delta.builder()
+                .retain(4)
+                .retain(3, Attributes.of("del:a", "ann"))
+                .insert("300", Attributes.of("ins", "a:ann"))
+                .build();
+
+        assertThat(new Draft("Pay 250¶").applyEdit("ann", suggestion).formatRedline())
+                .contains("300+]")
+                .doesNotContain("250300", "[-");
+    }
+
+    @Test
     void showsAnObjectWithAnotherTargetAsReplaced() {
         Delta reference = Delta.insertAt(4, "\uFFFC", Attributes.of("ref", "fees"));
         Delta replacement = Delta.builder()

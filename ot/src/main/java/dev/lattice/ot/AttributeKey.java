@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row of schema.txt, the attribute allowlist.
@@ -24,17 +25,23 @@ record AttributeKey(
     private static final int MAX_REPORTED_NAME_LENGTH = 32;
     private static final String ID_EXPRESSION = "[\\w-]{1,32}";
     private static final Pattern ID = Pattern.compile(ID_EXPRESSION);
+    private static final Pattern INTEGER = Pattern.compile("[0-9]{1,9}");
     private static final Map<String, AttributeKey> KEYS = loadKeys();
+
+    static @Nullable AttributeKey findKey(String wireName) {
+        int idIndex = wireName.indexOf(':') + 1;
+        if (idIndex == 0) {
+            return KEYS.get(wireName);
+        }
+        return ID.matcher(wireName).region(idIndex, wireName.length()).matches()
+                ? KEYS.get(wireName.substring(0, idIndex))
+                : null;
+    }
 
     /** @throws InvalidDeltaException if the schema does not have the key */
     static AttributeKey fromWireName(String wireName) {
-        int idIndex = wireName.indexOf(':') + 1;
-        AttributeKey key = KEYS.get(idIndex == 0 ? wireName : wireName.substring(0, idIndex));
-        if (key != null
-                && (idIndex == 0
-                        || ID.matcher(wireName)
-                                .region(idIndex, wireName.length())
-                                .matches())) {
+        AttributeKey key = findKey(wireName);
+        if (key != null) {
             return key;
         }
         String printableName = wireName.substring(0, Math.min(wireName.length(), MAX_REPORTED_NAME_LENGTH))
@@ -51,6 +58,15 @@ record AttributeKey(
         if (value instanceof String text) {
             Schema.requireWellFormed(text);
         }
+    }
+
+    /** Returns the valid value whose text is {@code text}, or null. */
+    @Nullable
+    Object parseValue(String text) {
+        Object value = isValidValue.test(text)
+                ? text
+                : text.equals("true") ? true : INTEGER.matcher(text).matches() ? Integer.valueOf(text) : text;
+        return isValidValue.test(value) ? value : null;
     }
 
     private static Map<String, AttributeKey> loadKeys() {

@@ -46,6 +46,7 @@ public final class Attributes {
     private final int schemaVersion;
     private final int allowedKinds;
     private final boolean hasNullValue;
+    private final boolean hasSuggestion;
 
     /** 0 until it is first used, because most sets are only steps in the decoding of a larger one. */
     private int checksum;
@@ -57,16 +58,19 @@ public final class Attributes {
         int version = Schema.INITIAL_VERSION;
         int kinds = CharacterKinds.ALL;
         boolean foundNull = false;
+        boolean foundMark = false;
         for (Entry entry : entries) {
             byteCount += entry.byteCount;
             version = Math.max(version, entry.key.schemaVersion());
             foundNull |= entry.value == null;
+            foundMark |= SuggestionMark.isMarkKey(entry.name);
             kinds &= entry.value == null ? CharacterKinds.ALL : entry.key.scope().allowedKinds;
         }
         formatBytes = byteCount;
         schemaVersion = version;
         allowedKinds = kinds;
         hasNullValue = foundNull;
+        hasSuggestion = foundMark;
     }
 
     /** Returns a set of one attribute. See {@link #with}. */
@@ -98,6 +102,26 @@ public final class Attributes {
     /** Returns this set without {@code key}. */
     public Attributes without(String key) {
         return findEntry(key) == null ? this : compose(of(key, null), false);
+    }
+
+    /** Like {@link #with}, but a null {@code value} removes the key. */
+    public Attributes withValue(String key, @Nullable Object value) {
+        return value == null ? without(key) : with(key, value);
+    }
+
+    /** Returns this set after {@code change}, whose null values remove their keys. */
+    public Attributes applyChange(Attributes change) {
+        return compose(change, false);
+    }
+
+    /** Returns the change that turns this set into {@code target}. Neither may have a null value. */
+    public Attributes computeChange(Attributes target) {
+        return equals(target) ? NONE : invert(target).compose(target.removeKeysOf(this), true);
+    }
+
+    /** Returns whether a key is that of a {@link SuggestionMark}. */
+    public boolean hasSuggestion() {
+        return hasSuggestion;
     }
 
     public boolean isEmpty() {

@@ -10,7 +10,7 @@ import java.util.function.ObjIntConsumer;
  *
  * <p>An instance belongs to one thread. {@link #createSnapshot} returns an independent instance for another thread.
  */
-public final class Document {
+public final class Document implements ContentReader {
     /** Changing the attributes of a run takes about this many times as long as copying it. */
     private static final int FORMATTING_COST_FACTOR = 16;
 
@@ -171,12 +171,19 @@ public final class Document {
         root.visitRuns(0, root.length, (text, start, end, attributes) -> visitor.accept(attributes, end - start));
     }
 
-    /** Returns the range as inserts. */
+    @Override
     public Delta getSlice(int startIndex, int endIndex) {
         Objects.checkFromToIndex(startIndex, endIndex, root.length);
         var slice = new DeltaBuilder();
         appendSlice(slice, startIndex, endIndex);
         return slice.build();
+    }
+
+    /** Returns whether any character has a {@link SuggestionMark}, in time linear in the number of runs. */
+    public boolean hasSuggestion() {
+        boolean[] isFound = {false};
+        visitFormats((attributes, length) -> isFound[0] |= attributes.hasSuggestion());
+        return isFound[0];
     }
 
     int getHeight() {

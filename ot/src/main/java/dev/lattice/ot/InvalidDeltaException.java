@@ -9,7 +9,9 @@ public final class InvalidDeltaException extends RuntimeException {
         INVALID_DELTA,
         SCHEMA_VIOLATION,
         EDIT_TOO_LARGE,
-        DOCUMENT_TOO_LARGE
+        DOCUMENT_TOO_LARGE,
+        /** The edit exceeds the role of its user. */
+        FORBIDDEN
     }
 
     private final Reason reason;

@@ -32,6 +32,7 @@ public enum ErrorCode {
     DOCUMENT_HELD(409, false),
     SEQ_MISMATCH(409, false),
     OPEN_CONFLICTS(409, false),
+    OPEN_SUGGESTIONS(409, false),
     DOCUMENT_DELETED(410, false),
     CURSOR_EXPIRED(410, false),
     PRECONDITION_FAILED(412, false),

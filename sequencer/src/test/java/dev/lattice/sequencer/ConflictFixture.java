@@ -170,14 +170,15 @@ final class ConflictFixture {
                 false,
                 new Originals(originals, readableVersions),
                 "",
-                declaration));
+                declaration,
+                false));
     }
 
     DocumentRequest createRequest(String user, long baseSeq, Delta edit, long conflictId) {
         long clientSeq = clientSeqs.merge("request-" + user, 1L, Long::sum);
         var originals = new Originals(Originals.encodeEdit(clientSeq, baseSeq, edit), readableVersions);
         return new DocumentRequest.SubmitEdit(
-                user, "request-" + user, clientSeq, baseSeq, DeltaCodec.encode(edit), originals, "", conflictId);
+                user, "request-" + user, clientSeq, baseSeq, DeltaCodec.encode(edit), originals, "", conflictId, false);
     }
 
     /** Sends the two requests of a gateway, and returns the answer to the second. */

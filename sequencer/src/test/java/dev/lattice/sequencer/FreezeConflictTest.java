@@ -170,6 +170,6 @@ class FreezeConflictTest {
     }
 
     private static DocumentRequest createAcceptingFreeze(long conflictId) {
-        return new DocumentRequest.Freeze("admin", 0, true, "", List.of(conflictId));
+        return new DocumentRequest.Freeze("admin", 0, true, "", List.of(conflictId), false);
     }
 }

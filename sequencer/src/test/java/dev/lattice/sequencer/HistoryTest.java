@@ -373,7 +373,7 @@ class HistoryTest {
         byte[] delta = DeltaCodec.encode(Delta.insertAt(0, "x"));
         String clientId = author.name().replace(' ', '-');
         assertThat(call(new DocumentRequest.SubmitEdit(
-                        author.user(), clientId, 1, 1, delta, Originals.NONE, author.name(), 0)))
+                        author.user(), clientId, 1, 1, delta, Originals.NONE, author.name(), 0, false)))
                 .isInstanceOf(DocumentResponse.Committed.class);
     }
 

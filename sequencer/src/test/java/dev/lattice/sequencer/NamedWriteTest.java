@@ -29,7 +29,7 @@ class NamedWriteTest {
         gateway.call(DOCUMENT_ID, new DocumentRequest.SubmitEdit("b", "client", 1, 1, EDIT, Originals.NONE, "Caller"));
         int subscriptionId = gateway.subscribe(DOCUMENT_ID).subscriptionId();
         gateway.sendMessage(new GatewayMessage.Submit(
-                subscriptionId, 1, "c", "client", 1, 2, 1, EDIT, false, Originals.NONE, "Typist", new byte[0]));
+                subscriptionId, 1, "c", "client", 1, 2, 1, EDIT, false, Originals.NONE, "Typist", new byte[0], false));
         gateway.takeMessage(OwnerMessage.Entries.class);
         gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("y", 2, false, "Refused signer"));
         gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("d", 3, true, "Signer"));

@@ -2,11 +2,14 @@ package dev.lattice.store;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
+import dev.lattice.ot.ContentReader;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A {@link Document} that collects each typist's consecutive keystrokes in a small buffer, a <em>run</em>, and inserts it into the rope as
@@ -15,7 +18,7 @@ import java.util.Arrays;
  *
  * <p>Only an edit that is certainly valid is buffered. Any other goes to the document, which decides.
  */
-public final class BufferedDocument {
+public final class BufferedDocument implements ContentReader {
     private static final int MIN_RUN_CAPACITY = 4;
     private static final int MAX_RUN_COUNT = 1024;
     private static final int MAX_RUN_LENGTH = 64;
@@ -76,6 +79,32 @@ public final class BufferedDocument {
     public Document createSnapshot() {
         flushRuns();
         return document.createSnapshot();
+    }
+
+    /** Flushes no run. */
+    @Override
+    public Delta getSlice(int startIndex, int endIndex) {
+        Objects.checkFromToIndex(startIndex, endIndex, length);
+        DeltaBuilder slice = Delta.builder();
+        int index = startIndex;
+        int precedingLength = 0;
+        for (int run = 0; index < endIndex; precedingLength += run < runCount ? getRunLength(run) : 0, run++) {
+            int runStart = run < runCount ? Math.min(precedingLength + getIndex(run), endIndex) : endIndex;
+            if (index < runStart) {
+                document.getSlice(index - precedingLength, runStart - precedingLength)
+                        .getComponents()
+                        .forEach(slice::append);
+                index = runStart;
+            }
+            int runEnd = run < runCount ? Math.min(runStart + getRunLength(run), endIndex) : endIndex;
+            if (index < runEnd) {
+                slice.insert(
+                        new String(slotText, getTextStart(run) + index - runStart, runEnd - index),
+                        slotAttributes[getSlot(run)]);
+                index = runEnd;
+            }
+        }
+        return slice.build();
     }
 
     public int getLength() {

@@ -40,6 +40,9 @@ class BufferedDocumentTest {
                         .as("seed=%d step=%d", seed, step)
                         .isEqualTo(violation);
                 assertThat(actual.getLength()).isEqualTo(expected.getLength());
+                int sliceStart = Math.min(Math.max(0, carets[typist] - step % 7), expected.getLength());
+                int sliceEnd = Math.min(sliceStart + step % 31, expected.getLength());
+                assertThat(actual.getSlice(sliceStart, sliceEnd)).isEqualTo(expected.getSlice(sliceStart, sliceEnd));
                 if (violation.isEmpty()) {
                     Arrays.setAll(carets, index -> edit.transformPosition(carets[index], false));
                 } else {

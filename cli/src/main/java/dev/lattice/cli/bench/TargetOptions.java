@@ -69,6 +69,11 @@ public final class TargetOptions {
             }
 
             @Override
+            public String issueSuggesterToken(String user, String documentId) {
+                return issuer.issueToken(user, user, documentId, Role.SUGGESTER, false, TOKEN_LIFETIME);
+            }
+
+            @Override
             public String issueAdminToken(String user) {
                 return issuer.issueToken(user, user, "*", Role.ADMIN, true, TOKEN_LIFETIME);
             }

@@ -6,7 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A part of the body, of a cell, of a note or of a text box. Its properties are those of the file, without tracked changes. */
 public sealed interface Block {
-    record Paragraph(ParagraphFormat format, @Nullable ListLabel label, List<Inline> inlines, Element properties)
+    /** @param tracking that of its mark */
+    record Paragraph(
+            ParagraphFormat format,
+            @Nullable ListLabel label,
+            List<Inline> inlines,
+            Element properties,
+            Tracking tracking,
+            Tracking.@Nullable FormatChange<Paragraph> change)
             implements Block {}
 
     /** @param columnWidths in twips. Rows may have more columns */

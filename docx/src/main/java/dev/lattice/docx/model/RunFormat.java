@@ -4,6 +4,7 @@ import dev.lattice.docx.xml.Element;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * @param effects all that apply
@@ -11,9 +12,15 @@ import java.util.Set;
  * @param highlight a color of the form {@code #rrggbb}, or empty
  * @param properties the direct formatting that no attribute holds
  */
-public record RunFormat(Set<Effect> effects, Set<Effect> inheritedEffects, String highlight, Element properties) {
+public record RunFormat(
+        Set<Effect> effects,
+        Set<Effect> inheritedEffects,
+        String highlight,
+        Element properties,
+        Tracking tracking,
+        Tracking.@Nullable FormatChange<RunFormat> change) {
     public static final RunFormat PLAIN =
-            new RunFormat(Set.of(), Set.of(), "", Element.create("rPr", Map.of(), List.of()));
+            new RunFormat(Set.of(), Set.of(), "", Element.create("rPr", Map.of(), List.of()), Tracking.NONE, null);
 
     public enum Effect {
         BOLD,
@@ -23,11 +30,7 @@ public record RunFormat(Set<Effect> effects, Set<Effect> inheritedEffects, Strin
         SUPERSCRIPT,
         SUBSCRIPT,
         CAPITALS,
-        HIDDEN,
-        /** A tracked insertion, or the destination of a tracked move. */
-        INSERTED,
-        /** A tracked deletion, or the source of a tracked move. */
-        DELETED;
+        HIDDEN;
 
         /** Returns whether the editor displays this effect for a line's {@code block}, or for a link, by itself. */
         public boolean isImplied(String block, boolean isLink) {
@@ -38,6 +41,10 @@ public record RunFormat(Set<Effect> effects, Set<Effect> inheritedEffects, Strin
                 default -> false;
             };
         }
+    }
+
+    public RunFormat withProperties(Element newProperties) {
+        return new RunFormat(effects, inheritedEffects, highlight, newProperties, tracking, change);
     }
 
     public boolean hasEffect(Effect effect) {

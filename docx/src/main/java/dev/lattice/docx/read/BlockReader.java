@@ -7,12 +7,15 @@ import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.ListLabel;
 import dev.lattice.docx.model.ParagraphFormat;
 import dev.lattice.docx.model.ParagraphFormat.Alignment;
+import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.read.Numbering.ListInstance;
 import dev.lattice.docx.read.Styles.Properties;
 import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
 import dev.lattice.docx.xml.Element;
+import dev.lattice.protocol.content.ClauseCounter;
 import dev.lattice.protocol.content.Label;
 import dev.lattice.protocol.content.Layout;
 import dev.lattice.protocol.content.ListDefinition;
@@ -20,7 +23,6 @@ import dev.lattice.protocol.content.NumberFormats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,19 +36,19 @@ final class BlockReader {
     private final Story story;
     private final ReadContext context;
     private final List<Block> blocks = new ArrayList<>();
-    private Set<Effect> revisions;
+    private Tracking revisions;
     private Element lastSection = Element.ABSENT;
     /** A drop cap, or a paragraph whose mark is hidden: the next one continues its line. */
     private Block.@Nullable Paragraph openParagraph;
 
-    /** @param revisions the effects of the tracked changes that contain the blocks */
-    BlockReader(Story story, Set<Effect> revisions) {
+    /** @param revisions the tracked changes that contain the blocks */
+    BlockReader(Story story, Tracking revisions) {
         this.story = story;
         this.context = story.context();
         this.revisions = revisions;
     }
 
-    static List<Block> readBlocks(Story story, Set<Effect> revisions, Element container) {
+    static List<Block> readBlocks(Story story, Tracking revisions, Element container) {
         var reader = new BlockReader(story, revisions);
         container.children().forEach(reader::readBlock);
         return reader.finishBlocks();
@@ -78,7 +80,7 @@ final class BlockReader {
             case "r", "m:oMath", "m:oMathPara" -> readParagraph(Element.create("p", Map.of(), List.of(element)));
             case "sdtPr", "sdtEndPr" -> {}
             default -> {
-                Set<Effect> outerRevisions = revisions;
+                Tracking outerRevisions = revisions;
                 revisions = Revisions.enterContainer(element, revisions, context.omissions());
                 element.children().forEach(this::readBlock);
                 revisions = outerRevisions;
@@ -93,7 +95,7 @@ final class BlockReader {
         visitDescendants(table, "tr", revisions, (row, outerRevisions) -> {
             Element properties = row.getChild("trPr");
             List<Block.Cell> cells = new ArrayList<>();
-            Set<Effect> rowRevisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
+            Tracking rowRevisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
             visitDescendants(
                     row, "tc", rowRevisions, (cell, cellRevisions) -> cells.add(readCell(cell, cellRevisions)));
             context.chargeNode(0);
@@ -110,7 +112,7 @@ final class BlockReader {
         blocks.add(new Block.Table(retainProperties(table.getChild("tblPr")), widths, rows));
     }
 
-    private Block.Cell readCell(Element cell, Set<Effect> rowRevisions) {
+    private Block.Cell readCell(Element cell, Tracking rowRevisions) {
         Element properties = cell.getChild("tcPr");
         var reader = new BlockReader(story, Revisions.readMarks(properties, rowRevisions, context.omissions()));
         String merged = "";
@@ -144,7 +146,7 @@ final class BlockReader {
 
     /** Rows and cells may be wrapped in content controls and custom XML. */
     private void visitDescendants(
-            Element parent, String name, Set<Effect> outerRevisions, BiConsumer<Element, Set<Effect>> visitor) {
+            Element parent, String name, Tracking outerRevisions, BiConsumer<Element, Tracking> visitor) {
         for (Element child : parent.children()) {
             if (child.name().equals(name)) {
                 visitor.accept(child, outerRevisions);
@@ -163,8 +165,7 @@ final class BlockReader {
         Style style =
                 context.styles().getParagraphStyle(direct.getChild("pStyle").getValue());
         Properties properties = style.paragraph().withOverrides(direct);
-        Revisions.readMarks(direct, revisions, context.omissions());
-        Set<Effect> markRevisions = Revisions.readMarks(mark, revisions, context.omissions());
+        Tracking markRevisions = Revisions.readMarks(mark, revisions, context.omissions());
         boolean hasHiddenMark =
                 context.styles().resolveRun(style, markRevisions, mark).format().hasEffect(Effect.HIDDEN);
         ParagraphFormat format = createFormat(style, properties);
@@ -188,12 +189,46 @@ final class BlockReader {
         boolean isDropCap =
                 List.of("drop", "margin").contains(direct.getChild("framePr").getAttribute("dropCap"));
         addParagraph(
-                new Block.Paragraph(format, label, inlines, retainParagraphProperties(direct, isDropCap)),
+                new Block.Paragraph(
+                        format,
+                        label,
+                        inlines,
+                        retainParagraphProperties(direct, isDropCap),
+                        markRevisions,
+                        readFormatChange(direct, inlines)),
                 hasHiddenMark || isDropCap || story.fields().isInInstruction());
         if (direct.getChild("sectPr").isPresent()) {
             blocks.add(new Block.SectionEnd(
                     context.retainElement(context.sections().finishSection(direct.getChild("sectPr")))));
         }
+    }
+
+    /** Returns the paragraph that {@code direct} had before its tracked change. Its label has no real count. */
+    private Tracking.@Nullable FormatChange<Block.Paragraph> readFormatChange(Element direct, List<Inline> inlines) {
+        Element change = direct.getChild("pPrChange");
+        if (!change.isPresent()) {
+            return null;
+        }
+        Element previous = change.getChild("pPr");
+        Style style =
+                context.styles().getParagraphStyle(previous.getChild("pStyle").getValue());
+        Properties properties = style.paragraph().withOverrides(previous);
+        ListLabel label = context.numbering()
+                .findList(properties.getProperty("numId").findInteger().orElse(0))
+                .map(list -> new ListLabel(
+                        new ClauseCounter().countItem(list.definition(), findLevel(list, style, previous, properties)),
+                        RunFormat.PLAIN))
+                .orElse(null);
+        context.chargeNode(0);
+        return new Tracking.FormatChange<>(
+                Revisions.readAuthor(change),
+                new Block.Paragraph(
+                        createFormat(style, properties),
+                        label,
+                        inlines,
+                        retainParagraphProperties(previous, false),
+                        Tracking.NONE,
+                        null));
     }
 
     /** A hidden mark or a drop cap joins two paragraphs, which are then one. */
@@ -236,13 +271,10 @@ final class BlockReader {
         return Math.max(0, Math.min(level, ListDefinition.LEVEL_COUNT - 1));
     }
 
-    private ListLabel createLabel(ListInstance list, int index, Style style, Element mark, Set<Effect> markRevisions) {
+    private ListLabel createLabel(ListInstance list, int index, Style style, Element mark, Tracking markRevisions) {
         RunStyle labelStyle = context.styles()
                 .resolveRun(style, markRevisions, mark, list.levels().get(index).getChild("rPr"));
-        // The items after a tracked deletion have the numbers that they keep once it is accepted.
-        Label label = markRevisions.contains(Effect.DELETED)
-                ? context.counter().peekItem(list.definition(), index)
-                : context.counter().countItem(list.definition(), index);
+        Label label = context.counter().labelItem(list.definition(), index, markRevisions.isDeleted());
         ListDefinition.Level level = label.getLevel();
         if (level.hasFlag(ListDefinition.Level.DECIMAL)
                 || !NumberFormats.isSupported(label.getCount(), level.format())) {

@@ -4,6 +4,7 @@ import dev.lattice.docx.DocxException;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Omissions;
 import dev.lattice.docx.model.Block;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.model.WordDocument;
 import dev.lattice.docx.model.WordDocument.NoteId;
 import dev.lattice.docx.xml.Element;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.poi.openxml4j.opc.PackagePart;
 
 /** Reads a DOCX file into a {@link WordDocument}, and reports what that model does not hold. */
@@ -36,7 +36,8 @@ public final class DocumentReader {
                 new HashMap<>(),
                 meter,
                 omissions);
-        var body = new BlockReader(new Story(context, file.readRelationships(file.getMainPart()), false), Set.of());
+        var body =
+                new BlockReader(new Story(context, file.readRelationships(file.getMainPart()), false), Tracking.NONE);
         Element root = file.readPart(file.getMainPart(), body::readBlock);
         if (!root.name().equals("document")) {
             throw WordPackage.createFormatError();
@@ -73,7 +74,8 @@ public final class DocumentReader {
             notes.put(
                     noteId,
                     new WordDocument.Note(
-                            number, BlockReader.readBlocks(new Story(context, relationships, true), Set.of(), note)));
+                            number,
+                            BlockReader.readBlocks(new Story(context, relationships, true), Tracking.NONE, note)));
         });
     }
 }

@@ -4,6 +4,7 @@ import dev.lattice.docx.Omission;
 import dev.lattice.docx.model.Inline;
 import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.model.WordDocument.NoteId;
 import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the content of one paragraph. It descends into any element that it does not know, so that no run is lost. */
@@ -24,6 +24,9 @@ final class InlineReader {
     private final List<Inline> inlines = new ArrayList<>();
     private @Nullable String link;
 
+    /** Whether the last field was deleted as a whole. Otherwise a deleted part of its instruction no longer applies. */
+    private boolean isFieldDeleted;
+
     InlineReader(Story story, Style paragraphStyle) {
         this.story = story;
         this.context = story.context();
@@ -31,12 +34,12 @@ final class InlineReader {
         this.paragraphStyle = paragraphStyle;
     }
 
-    List<Inline> readInlines(Element container, Set<Effect> revisions) {
+    List<Inline> readInlines(Element container, Tracking revisions) {
         container.children().forEach(child -> readInline(child, revisions));
         return inlines;
     }
 
-    private void readInline(Element element, Set<Effect> revisions) {
+    private void readInline(Element element, Tracking revisions) {
         switch (element.name()) {
             case "r" -> readRun(element, revisions);
             case "bookmarkStart", "bookmarkEnd" -> inlines.add(readBookmark(element, context));
@@ -78,7 +81,7 @@ final class InlineReader {
                 element.getAttribute("id"), element.name().equals("commentRangeStart"));
     }
 
-    private void readHyperlink(Element hyperlink, Set<Effect> revisions) {
+    private void readHyperlink(Element hyperlink, Tracking revisions) {
         String target = story.relationships().links().getOrDefault(hyperlink.getAttribute("r:id"), "");
         String anchor = hyperlink.getAttribute("anchor");
         String outerLink = link;
@@ -88,9 +91,9 @@ final class InlineReader {
         link = outerLink;
     }
 
-    private void readRun(Element run, Set<Effect> outerRevisions) {
+    private void readRun(Element run, Tracking outerRevisions) {
         Element properties = run.getChild("rPr");
-        Set<Effect> revisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
+        Tracking revisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
         RunStyle style = context.styles().resolveRun(paragraphStyle, revisions, properties);
         for (Element child : run.children()) {
             switch (child.name()) {
@@ -99,6 +102,7 @@ final class InlineReader {
                     readText(preservesSpace ? child.text() : child.text().trim(), style);
                 }
                 case "instrText" -> fields.tryAppendInstruction(child.text());
+                case "delInstrText" -> fields.tryAppendInstruction(isFieldDeleted ? child.text() : "");
                 case "fldChar" -> readFieldCharacter(child, style);
                 case "tab", "ptab" -> addText("\t", style);
                 case "noBreakHyphen" -> addText("\u2011", style);
@@ -127,7 +131,7 @@ final class InlineReader {
                     readInlines(child.getChild("rt"), revisions);
                     addText(")", style);
                 }
-                case "rPr", "delInstrText", "footnoteRef", "endnoteRef" -> {}
+                case "rPr", "footnoteRef", "endnoteRef" -> {}
                 default -> readInline(child, revisions);
             }
         }
@@ -155,17 +159,15 @@ final class InlineReader {
         properties.add(Element.create(
                 "sym", Map.of("font", fontName, "char", "%04X".formatted(code), "text", text), List.of()));
         Element retained = context.retainElement(format.properties().withChildren(properties));
-        addText(
-                text,
-                new RunStyle(
-                        new RunFormat(format.effects(), format.inheritedEffects(), format.highlight(), retained),
-                        style.fontName(),
-                        style.language()));
+        addText(text, new RunStyle(format.withProperties(retained), style.fontName(), style.language()));
     }
 
     private void readFieldCharacter(Element character, RunStyle style) {
         switch (character.getAttribute("fldCharType")) {
-            case "begin" -> fields.beginField(character.getChild("ffData"));
+            case "begin" -> {
+                isFieldDeleted = style.format().tracking().isDeleted();
+                fields.beginField(character.getChild("ffData"));
+            }
             case "separate" -> separateField();
             default -> endField(style);
         }
@@ -195,7 +197,7 @@ final class InlineReader {
         }
     }
 
-    private void readDrawing(Element drawing, RunStyle style, Set<Effect> revisions) {
+    private void readDrawing(Element drawing, RunStyle style, Tracking revisions) {
         int previousCount = inlines.size();
         if (style.format().hasEffect(Effect.HIDDEN)) {
             context.omissions().addOmission(Omission.HIDDEN_TEXT);
@@ -228,7 +230,7 @@ final class InlineReader {
         return link == null ? fields.getLink() : link;
     }
 
-    private void readShapeText(Element shape, RunStyle style, Set<Effect> revisions) {
+    private void readShapeText(Element shape, RunStyle style, Tracking revisions) {
         if (shape.name().equals("txbxContent")) {
             var boxStory = new Story(context, story.relationships(), story.isInNote());
             addInline(new Inline.TextBox(BlockReader.readBlocks(boxStory, revisions, shape), Element.ABSENT), style);

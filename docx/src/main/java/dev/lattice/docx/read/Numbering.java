@@ -6,6 +6,7 @@ import dev.lattice.docx.DocxException;
 import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.Omissions;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.ElementWriter;
@@ -177,7 +178,7 @@ public final class Numbering {
         DocxException.requireAtMost("levelPropertyCount", Styles.countProperties(level), DocxFormat.MAX_NESTING_DEPTH);
         String format = readFormat(level.getChild("numFmt"), "decimal");
         RunStyle style = styles.resolveRun(
-                styles.getParagraphStyle(level.getChild("pStyle").getValue()), Set.of(), level.getChild("rPr"));
+                styles.getParagraphStyle(level.getChild("pStyle").getValue()), Tracking.NONE, level.getChild("rPr"));
         boolean isEnglish = style.language().isEmpty() || style.language().startsWith("en");
         var flags = new StringBuilder();
         appendFlag(flags, Level.BOLD, style.format().hasEffect(Effect.BOLD));

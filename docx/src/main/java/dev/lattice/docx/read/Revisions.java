@@ -2,58 +2,62 @@ package dev.lattice.docx.read;
 
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
-import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.xml.Element;
-import java.util.EnumSet;
-import java.util.Map;
+import dev.lattice.ot.SuggestionMark;
 import java.util.Set;
 
-/** Finds and counts tracked changes, and the other annotations that wrap content (ECMA-376, 17.13). */
+/** Reads tracked changes, and counts the other annotations that wrap content (ECMA-376, 17.13). */
 final class Revisions {
-    private static final Map<String, Effect> EFFECTS = Map.of(
-            "ins", Effect.INSERTED,
-            "moveTo", Effect.INSERTED,
-            "cellIns", Effect.INSERTED,
-            "other:conflictIns", Effect.INSERTED,
-            "del", Effect.DELETED,
-            "moveFrom", Effect.DELETED,
-            "cellDel", Effect.DELETED,
-            "other:conflictDel", Effect.DELETED);
+    private static final Set<String> INSERTIONS = Set.of("ins", "moveTo", "cellIns", "other:conflictIns");
+    private static final Set<String> DELETIONS = Set.of("del", "moveFrom", "cellDel", "other:conflictDel");
+    private static final Set<String> CONTAINER_CHANGES =
+            Set.of("tblPrChange", "trPrChange", "tcPrChange", "sectPrChange", "cellMerge");
+    private static final int MAX_NAME_LENGTH = 100;
 
     private Revisions() {}
 
-    /** Returns the effects that apply to the children of {@code container}. */
-    static Set<Effect> enterContainer(Element container, Set<Effect> outerEffects, Omissions omissions) {
+    /** Returns what applies to the children of {@code container}. */
+    static Tracking enterContainer(Element container, Tracking outer, Omissions omissions) {
         if (container.name().equals("sdt")
                 && !container.getChild("sdtPr").getChild("docPartObj").isPresent()) {
             omissions.addOmission(Omission.FORM_CONTROLS);
         }
-        Effect effect = EFFECTS.get(container.name());
-        if (effect == null) {
-            return outerEffects;
+        if (INSERTIONS.contains(container.name())) {
+            return new Tracking(readAuthor(container), outer.deletedBy());
         }
-        omissions.addOmission(Omission.TRACKED_CHANGES);
-        Set<Effect> effects = EnumSet.of(effect);
-        effects.addAll(outerEffects);
-        return effects;
+        return DELETIONS.contains(container.name()) ? new Tracking(outer.insertedBy(), readAuthor(container)) : outer;
+    }
+
+    /** Returns the author of the suggestion for {@code revision}. */
+    static String readAuthor(Element revision) {
+        String name = revision.getAttribute("author")
+                .codePoints()
+                .limit(MAX_NAME_LENGTH)
+                .map(point -> Character.isISOControl(point) ? ' ' : point)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString()
+                .strip();
+        return SuggestionMark.WORD_AUTHOR_PREFIX + (name.isEmpty() ? "Unknown author" : name);
     }
 
     /** Returns {@code properties} without its tracked changes. */
     static Element removeMarks(Element properties) {
         return properties.removeChildren(property -> property.name().endsWith("Change")
                 || property.name().equals("cellMerge")
-                || EFFECTS.containsKey(property.name()));
+                || INSERTIONS.contains(property.name())
+                || DELETIONS.contains(property.name()));
     }
 
-    /** Returns the effects that apply to the paragraph mark, run, row or cell that has {@code properties}. */
-    static Set<Effect> readMarks(Element properties, Set<Effect> outerEffects, Omissions omissions) {
-        Set<Effect> effects = outerEffects;
+    /** Returns what applies to the paragraph mark, run, row or cell that has {@code properties}. */
+    static Tracking readMarks(Element properties, Tracking outer, Omissions omissions) {
+        Tracking tracking = outer;
         for (Element property : properties.children()) {
-            if (property.name().endsWith("PrChange") || property.name().equals("cellMerge")) {
+            if (CONTAINER_CHANGES.contains(property.name())) {
                 omissions.addOmission(Omission.TRACKED_FORMATS);
             }
-            effects = enterContainer(property, effects, omissions);
+            tracking = enterContainer(property, tracking, omissions);
         }
-        return effects;
+        return tracking;
     }
 }

@@ -2,6 +2,7 @@ package dev.lattice.docx.read;
 
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.model.WordDocument.NoteId;
 import dev.lattice.docx.model.WordDocument.NoteNumber;
 import dev.lattice.docx.xml.Element;
@@ -52,7 +53,7 @@ final class Sections {
         footnoteCount = countNotes(properties, false, footnoteCount);
         endnoteCount = countNotes(properties, true, endnoteCount);
         uncountedNotes.clear();
-        Revisions.readMarks(properties, Set.of(), omissions);
+        Revisions.readMarks(properties, Tracking.NONE, omissions);
         List<Element> children = new ArrayList<>();
         for (Element child : Revisions.removeMarks(properties).children()) {
             if (!child.name().equals("headerReference") && !child.name().equals("footerReference")) {

@@ -6,6 +6,7 @@ import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.model.HighlightColors;
 import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.xml.Element;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -171,10 +172,10 @@ public final class Styles {
     }
 
     /**
-     * @param revisions the effects of the tracked changes that contain the run
+     * @param revisions the tracked changes that contain the run
      * @param containers {@code rPr} elements, of which a later one overrides an earlier one
      */
-    public RunStyle resolveRun(Style paragraphStyle, Set<Effect> revisions, Element... containers) {
+    public RunStyle resolveRun(Style paragraphStyle, Tracking revisions, Element... containers) {
         Properties direct = Properties.NONE;
         String styleId = "";
         for (Element container : containers) {
@@ -185,9 +186,21 @@ public final class Styles {
         Set<Effect> effects = layers.computeEffects();
         Set<Effect> inherited = EnumSet.copyOf(effects);
         inherited.removeAll(new RunLayers(direct, Properties.NONE, Properties.NONE, Properties.NONE).computeEffects());
-        effects.addAll(revisions);
         Element lastContainer = containers.length == 0 ? Element.ABSENT : containers[containers.length - 1];
-        var format = new RunFormat(effects, inherited, layers.computeHighlight(), selectOwnProperties(lastContainer));
+        Element change = lastContainer.getChild("rPrChange");
+        Tracking.FormatChange<RunFormat> formatChange = !change.isPresent()
+                ? null
+                : new Tracking.FormatChange<>(
+                        Revisions.readAuthor(change),
+                        resolveRun(paragraphStyle, Tracking.NONE, Revisions.removeMarks(change.getChild("rPr")))
+                                .format());
+        var format = new RunFormat(
+                effects,
+                inherited,
+                layers.computeHighlight(),
+                selectOwnProperties(lastContainer),
+                revisions,
+                formatChange);
         return new RunStyle(
                 sharedFormats.computeIfAbsent(format, key -> {
                     meter.addBytes(key.properties().estimateBytes());
@@ -257,7 +270,6 @@ public final class Styles {
                     case SUBSCRIPT -> script.equals("subscript") || offset <= -MIN_SCRIPT_OFFSET;
                     case CAPITALS -> isOn("caps");
                     case HIDDEN -> isOn("vanish");
-                    case INSERTED, DELETED -> false;
                 };
                 if (applies) {
                     effects.add(effect);

@@ -6,6 +6,7 @@ import dev.lattice.docx.xml.ElementWriter;
 import dev.lattice.docx.xml.Namespaces;
 import dev.lattice.docx.xml.XmlWriter;
 import dev.lattice.ot.Attributes;
+import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.content.Block;
 import dev.lattice.protocol.content.Line;
 import dev.lattice.protocol.content.Table;
@@ -43,10 +44,13 @@ final class BlockWriter {
         boolean startsWithLine = !blocks.isEmpty() && blocks.get(0) instanceof Line;
         Line first = startsWithLine ? (Line) blocks.get(0) : new Line(-1, List.of(), Attributes.NONE, null);
         ParagraphStyle style = startParagraph(first);
+        String endTags = context.revisions.startRuns(xml, mark);
         xml.appendMarkup("<w:r>" + runs.formatProperties(first, style, mark, false) + markContent + "</w:r>");
         if (first.runs().isEmpty() || !first.runs().get(0).text().startsWith("\t")) {
-            xml.appendMarkup("<w:r><w:t xml:space=\"preserve\"> </w:t></w:r>");
+            String tag = SuggestionMark.isDeleted(mark) ? "w:delText" : "w:t";
+            xml.appendMarkup("<w:r><" + tag + " xml:space=\"preserve\"> </" + tag + "></w:r>");
         }
+        xml.appendMarkup(endTags);
         runs.writeRuns(first, style);
         var note = new Flow(false, false);
         note.isParagraphOpen = true;
@@ -55,7 +59,11 @@ final class BlockWriter {
 
     private ParagraphStyle startParagraph(Line line) {
         ParagraphStyle style = styles.resolveStyle(line);
-        ElementWriter.writeElement(xml.appendMarkup("<w:p>"), style.properties(), "", isHeaderId);
+        Element properties = context.revisions.addParagraphChanges(
+                line,
+                style.properties(),
+                previous -> styles.resolveStyle(previous).properties());
+        ElementWriter.writeElement(xml.appendMarkup("<w:p>"), properties, "", isHeaderId);
         return style;
     }
 
@@ -107,8 +115,7 @@ final class BlockWriter {
                 }
                 runs.writeContentsEntry(line, style);
             } else if (block instanceof Table table) {
-                new TableWriter(context.template, xml, blocks -> new Flow(false, isInBox).writeAll(blocks))
-                        .writeTable(table);
+                new TableWriter(context, xml, blocks -> new Flow(false, isInBox).writeAll(blocks)).writeTable(table);
             }
         }
 

@@ -29,7 +29,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /**
- * Writes a content as a DOCX file, line by line. The bytes depend on the content and the threads alone: the entries have a fixed time, and are
+ * Writes a content as a DOCX file, line by line. The bytes depend on the arguments alone: the entries have a fixed time, and are
  * not compressed, because the output of a compressor depends on the machine's zlib.
  */
 public final class DocxExport {
@@ -59,13 +59,17 @@ public final class DocxExport {
 
     /** @throws DocxException if the parts exceed {@link DocxFormat#MAX_XML_BYTES} */
     public static void writeFile(Iterable<Component> content, OutputStream output, MemoryMeter meter) {
-        writeFile(content, List.of(), output, meter);
+        writeFile(content, List.of(), Map.of(), output, meter);
     }
 
-    /** Also writes {@code threads}, which are in document order, as comments. */
+    /** Also writes {@code threads}, which are in document order, as comments. {@code authorNames} has the display names of the users with suggestions. */
     public static void writeFile(
-            Iterable<Component> content, List<CommentThread> threads, OutputStream output, MemoryMeter meter) {
-        var context = new ExportContext(content, threads, meter);
+            Iterable<Component> content,
+            List<CommentThread> threads,
+            Map<String, String> authorNames,
+            OutputStream output,
+            MemoryMeter meter) {
+        var context = new ExportContext(content, threads, authorNames, meter);
         try (var archive = new ZipOutputStream(output)) {
             var export = new DocxExport(context, archive);
             export.addContentParts();
@@ -108,6 +112,7 @@ public final class DocxExport {
     }
 
     private BlockWriter createBlockWriter(XmlWriter xml, Relationships relationships, NoteWriter notes, int partIndex) {
+        context.revisions.startPart(partIndex);
         return new BlockWriter(
                 context, xml, new RunWriter(context, xml, relationships, notes, partIndex), headerIds::contains);
     }

@@ -24,11 +24,17 @@ final class ExportContext {
     final NumberingWriter lists;
     final TextBoxes boxes;
     final CommentWriter comments;
+    final RevisionWriter revisions;
     final Map<String, String> imagePaths = new LinkedHashMap<>();
     private final Map<String, Integer> sectionEndLines = new HashMap<>();
     private final Map<String, Integer> bookmarkNumbers = new HashMap<>();
 
-    ExportContext(Iterable<Component> content, List<CommentThread> threads, MemoryMeter meter) {
+    ExportContext(
+            Iterable<Component> content,
+            List<CommentThread> threads,
+            Map<String, String> authorNames,
+            MemoryMeter meter) {
+        revisions = new RevisionWriter(authorNames);
         String templateValue = "";
         for (Component component : content) {
             templateValue = component.attributes().getString("template");

@@ -11,6 +11,7 @@ import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.ElementWriter;
 import dev.lattice.docx.xml.Namespaces;
 import dev.lattice.docx.xml.XmlWriter;
+import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.content.Label;
 import dev.lattice.protocol.content.Line;
 import dev.lattice.protocol.content.ListDefinition;
@@ -66,13 +67,21 @@ final class NumberingWriter {
 
     /** Must get all displayed lines, in order, before any other method is called. */
     void addLine(Line line) {
-        if (line.getBlock().equals("h1") && hasDefaultClause) {
+        if (line.getBlock().equals("h1") && hasDefaultClause && !SuggestionMark.isDeleted(line.attributes())) {
             restartCountsByLine.put(line.index(), restartCountsByLine.size());
             hasDefaultClause = false;
         }
+        hasDefaultClause |= line.label() != null && line.label().getList() == ListDefinition.DEFAULT;
+        addList(line);
+        Line previous = RevisionWriter.findPreviousLine(line);
+        if (previous != null) {
+            addList(previous);
+        }
+    }
+
+    private void addList(Line line) {
         Label label = line.label();
         if (label != null) {
-            hasDefaultClause |= label.getList() == ListDefinition.DEFAULT;
             ListKey key = createKey(line, label);
             if (key.fixedLevel >= 0 || !templateIds.containsKey(key.list)) {
                 abstractLists.computeIfAbsent(

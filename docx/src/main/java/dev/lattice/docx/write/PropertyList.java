@@ -13,7 +13,7 @@ final class PropertyList {
                     "pStyle keepNext keepLines pageBreakBefore framePr widowControl numPr suppressLineNumbers pBdr shd tabs"
                             + " suppressAutoHyphens kinsoku wordWrap overflowPunct topLinePunct autoSpaceDE autoSpaceDN bidi"
                             + " adjustRightInd snapToGrid spacing ind contextualSpacing mirrorIndents suppressOverlap jc textDirection"
-                            + " textAlignment textboxTightWrap outlineLvl cnfStyle rPr sectPr"),
+                            + " textAlignment textboxTightWrap outlineLvl cnfStyle rPr sectPr pPrChange"),
             "rPr",
             splitNames(
                     "rStyle rFonts b bCs i iCs caps smallCaps strike dstrike outline shadow emboss imprint snapToGrid vanish"
@@ -21,7 +21,7 @@ final class PropertyList {
                             + " eastAsianLayout"),
             "tcPr",
             splitNames(
-                    "cnfStyle tcW gridSpan vMerge tcBorders shd noWrap tcMar textDirection tcFitText vAlign hideMark"));
+                    "cnfStyle tcW gridSpan vMerge tcBorders shd noWrap tcMar textDirection tcFitText vAlign hideMark cellIns cellDel"));
 
     private final String name;
     private final List<String> order;

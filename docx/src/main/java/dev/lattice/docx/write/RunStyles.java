@@ -3,6 +3,7 @@ package dev.lattice.docx.write;
 import dev.lattice.docx.model.HighlightColors;
 import dev.lattice.docx.model.RunFormat;
 import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.model.Tracking;
 import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
 import dev.lattice.docx.xml.Element;
@@ -12,7 +13,6 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.protocol.content.ObjectKind;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /** Derives the properties of a run: the direct formatting of the source, with whatever makes Word show the run's attributes. */
 final class RunStyles {
@@ -40,7 +40,7 @@ final class RunStyles {
             properties.setAttributes("rtl", Map.of());
         }
         Style style = paragraph.style();
-        RunStyle resolved = context.styles.getStyles().resolveRun(style, Set.of(), properties.toElement());
+        RunStyle resolved = context.styles.getStyles().resolveRun(style, Tracking.NONE, properties.toElement());
         // The import has replaced the codes of such a font by the characters that it shows for them.
         if (resolved.hasSymbolFont()) {
             properties.setAttributes("rFonts", Map.of("ascii", SYMBOL_FONT, "hAnsi", SYMBOL_FONT));
@@ -77,7 +77,7 @@ final class RunStyles {
             case SUPERSCRIPT -> getScript(attributes).equals("super");
             case SUBSCRIPT -> getScript(attributes).equals("sub");
             case CAPITALS -> attributes.hasValue("caps");
-            case HIDDEN, INSERTED, DELETED -> false;
+            case HIDDEN -> false;
         };
     }
 
@@ -105,7 +105,6 @@ final class RunStyles {
             }
             case CAPITALS -> setToggles(properties, isOn, "caps");
             case HIDDEN -> setToggles(properties, false, "vanish");
-            case INSERTED, DELETED -> {}
         }
     }
 

@@ -6,6 +6,7 @@ import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.XmlWriter;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
+import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.content.Layout;
 import dev.lattice.protocol.content.Line;
 import dev.lattice.protocol.content.ObjectKind;
@@ -33,6 +34,7 @@ final class RunWriter {
     private final Set<String> writtenNoteIds = new HashSet<>();
     private final Map<StyleKey, String> styleMarkups = new HashMap<>();
     private boolean isInContents;
+    private boolean isInDeletion;
 
     RunWriter(ExportContext context, XmlWriter xml, Relationships relationships, NoteWriter notes, int partIndex) {
         this.context = context;
@@ -82,9 +84,10 @@ final class RunWriter {
     /** Writes the start of a field, up to its result. Each run has {@code properties}. */
     void startField(String instruction, String properties) {
         writeFieldCharacter("begin", properties);
-        xml.appendMarkup("<w:r>" + properties + "<w:instrText xml:space=\"preserve\"> ")
+        String tag = isInDeletion ? "w:delInstrText" : "w:instrText";
+        xml.appendMarkup("<w:r>" + properties + "<" + tag + " xml:space=\"preserve\"> ")
                 .appendText(instruction)
-                .appendMarkup(" </w:instrText></w:r>");
+                .appendMarkup(" </" + tag + "></w:r>");
         writeFieldCharacter("separate", properties);
     }
 
@@ -96,9 +99,11 @@ final class RunWriter {
         if (styleMarkups.size() == MAX_CACHED_STYLE_COUNT) {
             styleMarkups.clear();
         }
-        return styleMarkups.computeIfAbsent(
-                new StyleKey(style, line.getBlock(), attributes, isRightToLeft),
-                key -> RunStyles.formatProperties(context, style, key.block, attributes, isRightToLeft));
+        return context.revisions.formatRunProperties(
+                attributes,
+                formats -> styleMarkups.computeIfAbsent(
+                        new StyleKey(style, line.getBlock(), formats, isRightToLeft),
+                        key -> RunStyles.formatProperties(context, style, key.block, formats, isRightToLeft)));
     }
 
     private void writeLinkedRun(Line line, ParagraphStyle style, Component run) {
@@ -125,6 +130,8 @@ final class RunWriter {
             xml.appendMarkup("<w:hyperlink w:anchor=\"" + targetName + "\">");
             endTag = "</w:hyperlink>";
         }
+        endTag = context.revisions.startRuns(xml, run.attributes()) + endTag;
+        isInDeletion = SuggestionMark.isDeleted(run.attributes());
         // An update of the field would discard what a user has typed into its result.
         boolean isField = run.text().equals(entry.getAttribute("result"))
                 && Field.PAGE_AND_SEQUENCE_TYPES.contains(instruction.split(" ", 2)[0])
@@ -132,7 +139,7 @@ final class RunWriter {
         if (isField) {
             startField(
                     targetName.isEmpty() ? instruction : instruction + " " + targetName + " \\h",
-                    formatProperties(line, style, run.attributes(), false));
+                    formatProperties(line, style, SuggestionMark.removeMarks(run.attributes()), false));
         }
         ObjectKind kind = ObjectKind.fromAttributes(run.attributes());
         Element symbol =
@@ -152,6 +159,7 @@ final class RunWriter {
             writeFieldCharacter("end", "");
         }
         xml.appendMarkup(endTag);
+        isInDeletion = false;
     }
 
     /** Writes the character that {@code symbol} was imported as with the code and the font of the source. */
@@ -186,14 +194,19 @@ final class RunWriter {
             Optional<String> text = context.layout.findObjectText(attributes, line);
             if (kind != ObjectKind.REFERENCE || text.isEmpty()) {
                 writeDirectedText(line, style, attributes, text.orElse(Layout.MISSING_REFERENCE_TEXT));
+            } else if (isInContents && attributes.hasSuggestion()) {
+                // A tracked change cannot contain a link.
+                writeDirectedText(line, style, attributes, text.get());
             } else if (isInContents) {
                 xml.appendMarkup("<w:hyperlink w:anchor=\"" + ExportContext.getBookmarkName(value) + "\">");
                 writeDirectedText(line, style, attributes, text.get());
                 xml.appendMarkup("</w:hyperlink>");
             } else {
-                startField(formatInstruction(attributes), properties);
+                // The ID of a tracked format must not repeat.
+                String fieldProperties = formatProperties(line, style, SuggestionMark.removeMarks(attributes), false);
+                startField(formatInstruction(attributes), fieldProperties);
                 writeDirectedText(line, style, attributes, text.get());
-                writeFieldCharacter("end", properties);
+                writeFieldCharacter("end", fieldProperties);
             }
         }
     }
@@ -256,7 +269,9 @@ final class RunWriter {
 
     private void writeText(String text) {
         if (!text.isEmpty()) {
-            xml.appendMarkup("<w:t xml:space=\"preserve\">").appendText(text).appendMarkup("</w:t>");
+            xml.appendMarkup(isInDeletion ? "<w:delText xml:space=\"preserve\">" : "<w:t xml:space=\"preserve\">")
+                    .appendText(text)
+                    .appendMarkup(isInDeletion ? "</w:delText>" : "</w:t>");
         }
     }
 }

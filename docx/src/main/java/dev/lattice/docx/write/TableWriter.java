@@ -25,11 +25,13 @@ final class TableWriter {
                     "", "<w:tblPr><w:tblW w:w=\"5000\" w:type=\"pct\"/><w:tblBorders>", "</w:tblBorders></w:tblPr>"));
 
     private final Template template;
+    private final RevisionWriter revisions;
     private final XmlWriter xml;
     private final Consumer<List<Block>> writeBlocks;
 
-    TableWriter(Template template, XmlWriter xml, Consumer<List<Block>> writeBlocks) {
-        this.template = template;
+    TableWriter(ExportContext context, XmlWriter xml, Consumer<List<Block>> writeBlocks) {
+        this.template = context.template;
+        this.revisions = context.revisions;
         this.xml = xml;
         this.writeBlocks = writeBlocks;
     }
@@ -94,6 +96,8 @@ final class TableWriter {
             xml.appendProperty("gridAfter", cells.size() - end);
         }
         findEntry(cells.stream()).getChild("trPr").children().forEach(child -> ElementWriter.writeElement(xml, child));
+        Element rowChange = revisions.findRowChange(cells);
+        ElementWriter.writeElement(xml, rowChange);
         xml.appendMarkup("</w:trPr>");
         for (int index = start;
                 index < end;
@@ -103,7 +107,7 @@ final class TableWriter {
             int width = widths.subList(index, index + span).stream()
                     .mapToInt(twips -> twips)
                     .sum();
-            writeCell(cell, width, isResized);
+            writeCell(cell, width, isResized, rowChange.isPresent() ? Element.ABSENT : revisions.findCellChange(cell));
         }
         xml.appendMarkup("</w:tr>");
     }
@@ -112,7 +116,7 @@ final class TableWriter {
         return !cell.hasLines() && cell.getColumnSpan() == 1 && cell.getRowSpan() == 1;
     }
 
-    private void writeCell(Cell cell, int width, boolean isResized) {
+    private void writeCell(Cell cell, int width, boolean isResized, Element change) {
         Element entry = findEntry(Stream.of(cell));
         Element source = entry.getChild("tcPr");
         int span = cell.getOrigin().getColumnSpan();
@@ -122,6 +126,7 @@ final class TableWriter {
                 || span != source.getChild("gridSpan").findInteger().orElse(1)) {
             properties.setAttributes("tcW", Map.of("w", Integer.toString(width), "type", "dxa"));
         }
+        properties.setProperty(change);
         properties.removeProperty("gridSpan");
         properties.removeProperty("vMerge");
         if (span > 1) {

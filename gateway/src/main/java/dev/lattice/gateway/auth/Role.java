@@ -21,9 +21,9 @@ public enum Role {
                 .findFirst();
     }
 
-    /** Returns whether the role may submit edits. */
+    /** Returns whether the role may submit edits. The owner limits those of a suggester. */
     public boolean canEdit() {
-        return compareTo(EDITOR) >= 0;
+        return compareTo(SUGGESTER) >= 0;
     }
 
     public String getWireName() {

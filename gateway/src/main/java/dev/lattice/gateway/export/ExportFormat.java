@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** The file formats of an export. */
@@ -47,11 +48,16 @@ public enum ExportFormat {
      * @param meter gets the memory that the export holds beyond its input and its output
      */
     public void writeFile(
-            String title, ChunkedDelta content, List<CommentThread> threads, OutputStream output, MemoryMeter meter) {
+            String title,
+            ChunkedDelta content,
+            List<CommentThread> threads,
+            Map<String, String> authorNames,
+            OutputStream output,
+            MemoryMeter meter) {
         switch (this) {
             case TEXT -> TextExport.writeText(new Layout(content, meter::addBytes), output);
-            case HTML -> HtmlExport.writeHtml(title, new Layout(content, meter::addBytes), output);
-            case DOCX -> DocxExport.writeFile(content, threads, output, meter);
+            case HTML -> HtmlExport.writeHtml(title, new Layout(content, meter::addBytes), authorNames, output);
+            case DOCX -> DocxExport.writeFile(content, threads, authorNames, output, meter);
             case JSON -> ContentDigest.writeCanonicalForm(content, output);
         }
     }

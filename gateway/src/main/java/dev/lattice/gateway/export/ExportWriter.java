@@ -15,6 +15,9 @@ final class ExportWriter {
     /** A line break within a paragraph. */
     static final String SOFT_BREAK = "\u2028";
 
+    /** Stands for a newline that is a part of a suggestion. */
+    static final String PARAGRAPH_SIGN = "¶";
+
     /** Markup can be many times larger than the content, as for millions of empty clauses. */
     static final int MAX_EXPORT_LENGTH = 32_000_000;
 

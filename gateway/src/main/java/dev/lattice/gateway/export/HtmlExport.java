@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
+import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.content.Block;
 import dev.lattice.protocol.content.Layout;
@@ -12,13 +13,14 @@ import dev.lattice.protocol.content.ObjectKind;
 import dev.lattice.protocol.content.Table;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Renders a document as a standalone HTML page, with clause numbers, and with its notes at the end. */
 final class HtmlExport {
     private static final int TWIPS_PER_PIXEL = 15;
-    private static final Pattern LINE_KEYS = Pattern.compile("list|note|bookmark:.*");
-    private static final Pattern INLINE_KEYS = Pattern.compile("highlight|caps|bookmark:.*");
+    private static final Pattern LINE_KEYS = Pattern.compile("list|note|bookmark:.*|ins|del:.*|format:.*");
+    private static final Pattern INLINE_KEYS = Pattern.compile("highlight|caps|bookmark:.*|ins|del:.*|format:.*");
     private static final Pattern OBJECT_KEYS = Pattern.compile("ref.*|.*note|note.*|break");
 
     /** By {@code data-whole-lines}, the editor tells a paste of the whole file from a phrase, which brings no line format. */
@@ -40,16 +42,19 @@ final class HtmlExport {
     private final Layout layout;
     private final ExportWriter html;
 
-    private HtmlExport(Layout layout, ExportWriter html) {
+    private final Map<String, String> authorNames;
+
+    private HtmlExport(Layout layout, ExportWriter html, Map<String, String> authorNames) {
+        this.authorNames = authorNames;
         this.layout = layout;
         this.html = html;
     }
 
-    static void writeHtml(String title, Layout layout, OutputStream output) {
+    static void writeHtml(String title, Layout layout, Map<String, String> authorNames, OutputStream output) {
         ExportWriter html =
                 new ExportWriter(output, ExportWriter.MAX_EXPORT_LENGTH).append(PAGE_HEAD.formatted(escapeHtml(title)));
         html.setSoftBreak("<br data-soft-break>");
-        var export = new HtmlExport(layout, html);
+        var export = new HtmlExport(layout, html, authorNames);
         layout.visitBody(export::appendBlock);
         layout.collectNoteBodies().forEach((note, blocks) -> {
             html.append("<aside id=\"note-" + note.id()
@@ -133,6 +138,13 @@ final class HtmlExport {
             previous = piece;
         }
         html.append(endTags);
+        for (SuggestionMark mark : SuggestionMark.listMarks(line.attributes())) {
+            if (!Layout.changesOnlyBookmarks(mark)) {
+                // The editor drops the text of such an element.
+                html.append("<span data-line-end>" + formatStartTag(mark) + ExportWriter.PARAGRAPH_SIGN + "</"
+                        + getTagName(mark) + "></span>");
+            }
+        }
         // A browser displays no empty last row without a further break.
         boolean endsInEmptyRow = previous == null || previous.text().endsWith(ExportWriter.SOFT_BREAK);
         html.append(endsInEmptyRow ? "<br></" : "</").append(tag).append('>');
@@ -168,7 +180,7 @@ final class HtmlExport {
     }
 
     /** Returns the matching end tags. */
-    private static String appendStartTags(ExportWriter html, Attributes attributes) {
+    private String appendStartTags(ExportWriter html, Attributes attributes) {
         var startTags = new StringBuilder();
         var endTags = new StringBuilder();
         attributes.forEach((key, value) -> {
@@ -189,6 +201,12 @@ final class HtmlExport {
                 endTags.append("</").append(tag.split(" ", 2)[0]).append('>');
             }
         });
+        for (SuggestionMark mark : SuggestionMark.listMarks(attributes)) {
+            if (!Layout.changesOnlyBookmarks(mark)) {
+                startTags.insert(0, formatStartTag(mark));
+                endTags.append("</").append(getTagName(mark)).append('>');
+            }
+        }
         String data = formatData(attributes, INLINE_KEYS);
         if (!data.isEmpty()) {
             startTags.insert(0, "<span" + data + ">");
@@ -196,6 +214,25 @@ final class HtmlExport {
         }
         html.append(startTags.toString());
         return endTags.toString();
+    }
+
+    private static String getTagName(SuggestionMark mark) {
+        return switch (mark.kind()) {
+            case INSERTION -> "ins";
+            case DELETION -> "del";
+            case FORMAT -> "span";
+        };
+    }
+
+    private String formatStartTag(SuggestionMark mark) {
+        String style = switch (mark.kind()) {
+            case INSERTION -> "color:#1f7a5c";
+            case DELETION -> "color:#b3261e";
+            case FORMAT -> "border-bottom:2px dotted #7446b8";
+        };
+        return "<" + getTagName(mark) + " data-suggestion" + formatAttribute("style", style)
+                + formatAttribute("title", "Suggested by " + SuggestionMark.getAuthorName(mark.author(), authorNames))
+                + ">";
     }
 
     /** Returns those of {@code attributes} that no markup expresses, from which the editor restores them in a paste. */

@@ -84,6 +84,10 @@ final class TextExport {
                 runs.add(Component.insert(displayed.repeat(count), run.attributes()));
             }
         }
+        var lineEnd = Component.insert(ExportWriter.PARAGRAPH_SIGN, line.attributes());
+        if (!TextNotation.describeSuggestion(lineEnd).isEmpty()) {
+            runs.add(lineEnd);
+        }
         TextNotation.appendRuns(text, runs);
     }
 

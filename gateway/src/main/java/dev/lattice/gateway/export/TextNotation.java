@@ -1,25 +1,55 @@
 package dev.lattice.gateway.export;
 
 import dev.lattice.ot.Component;
+import dev.lattice.ot.SuggestionMark;
+import dev.lattice.protocol.content.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
-/** Writes the formats that change what text means as plain text: strikethrough, superscript and subscript. */
+/** Writes the formats that change what text means as plain text: suggestions, strikethrough, superscript and subscript. */
 final class TextNotation {
     private static final String SCRIPT_BASES = "0123456789+-−=()";
     private static final String SUPERSCRIPTS = "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾";
     private static final String SUBSCRIPTS = "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎";
     private static final Set<String> ORDINAL_SUFFIXES = Set.of("st", "nd", "rd", "th");
+    private static final List<SuggestionMark.Kind> SUGGESTION_KINDS =
+            List.of(SuggestionMark.Kind.DELETION, SuggestionMark.Kind.INSERTION, SuggestionMark.Kind.FORMAT);
+    private static final List<String> SUGGESTION_WORDS = List.of("deleted", "inserted", "reformatted");
 
     private TextNotation() {}
 
     static void appendRuns(ExportWriter output, List<Component> runs) {
-        visitGroups(lowerOrdinalSuffixes(runs), "strike", (strike, strikeGroup) -> {
+        visitGroups(lowerOrdinalSuffixes(runs), TextNotation::describeSuggestion, (suggestion, group) -> {
+            output.append(suggestion.isEmpty() ? "" : "[" + suggestion.split(" ", 2)[0] + ": ");
+            appendFormats(output, group);
+            output.append(suggestion.isEmpty() ? "" : "]");
+        });
+    }
+
+    /** Returns the word for the suggestion of {@code run} and its ID, or the empty string. A bookmark is not displayed. */
+    static String describeSuggestion(Component run) {
+        List<SuggestionMark> marks = SuggestionMark.listMarks(run.attributes());
+        for (SuggestionMark.Kind kind : SUGGESTION_KINDS) {
+            for (SuggestionMark mark : marks) {
+                if (mark.kind() == kind && !Layout.changesOnlyBookmarks(mark)) {
+                    return SUGGESTION_WORDS.get(SUGGESTION_KINDS.indexOf(kind)) + " " + mark.getSuggestionId();
+                }
+            }
+        }
+        return "";
+    }
+
+    private static void appendFormats(ExportWriter output, List<Component> runs) {
+        visitGroups(runs, run -> getValue(run, "strike"), (strike, strikeGroup) -> {
             output.append(strike.isEmpty() ? "" : "[struck: ");
-            visitGroups(strikeGroup, "script", (script, scriptGroup) -> appendScript(output, script, scriptGroup));
+            visitGroups(
+                    strikeGroup,
+                    run -> getValue(run, "script"),
+                    (script, scriptGroup) -> appendScript(output, script, scriptGroup));
             output.append(strike.isEmpty() ? "" : "]");
         });
     }
@@ -59,13 +89,14 @@ final class TextNotation {
         return SCRIPT_BASES.indexOf(unit) >= 0;
     }
 
-    /** Visits each maximal sequence of {@code runs} that has one value for {@code key}. No value is the empty string. */
-    private static void visitGroups(List<Component> runs, String key, BiConsumer<String, List<Component>> visitor) {
+    /** Visits each maximal sequence of {@code runs} that has one result of {@code getKey}. No value is the empty string. */
+    private static void visitGroups(
+            List<Component> runs, Function<Component, String> getKey, BiConsumer<String, List<Component>> visitor) {
         int startIndex = 0;
         while (startIndex < runs.size()) {
-            String value = getValue(runs.get(startIndex), key);
+            String value = getKey.apply(runs.get(startIndex));
             int endIndex = startIndex + 1;
-            while (endIndex < runs.size() && getValue(runs.get(endIndex), key).equals(value)) {
+            while (endIndex < runs.size() && getKey.apply(runs.get(endIndex)).equals(value)) {
                 endIndex++;
             }
             visitor.accept(value, runs.subList(startIndex, endIndex));

@@ -4,6 +4,7 @@ import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.ResumeTokens;
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.protocol.ErrorCode;
@@ -174,6 +175,16 @@ public final class ApiCall {
         return grant.getAuthorName();
     }
 
+    /** Returns whether the owner must limit this call's edit to suggestions. Refuses the call if an owner may be too old for that. */
+    boolean isSuggester() {
+        boolean isSuggester = grant.role() == Role.SUGGESTER;
+        if (isSuggester && !clusterLevel.isEnabled(Feature.SCHEMA_2)) {
+            throw new RefusalException(
+                    ErrorCode.FORBIDDEN, "The role suggester needs a higher feature level than the cluster has");
+        }
+        return isSuggester;
+    }
+
     public Grant getGrant() {
         return grant;
     }
@@ -314,7 +325,8 @@ public final class ApiCall {
                             freeze.seq(),
                             freeze.refusesConflicts(),
                             "",
-                            freeze.acceptedConflictIds().stream().sorted().toList())
+                            freeze.acceptedConflictIds().stream().sorted().toList(),
+                            freeze.ignoresSuggestions())
                     .toBytes();
         }
         return request.toBytes();

@@ -36,7 +36,7 @@ final class DocumentRoutes {
             new ApiRoute(
                             "POST",
                             "/v1/documents/{id}/edits",
-                            Role.EDITOR,
+                            Role.SUGGESTER,
                             MAX_EDIT_BODY_BYTES,
                             DocumentRoutes::submitEdit)
                     .withIfMatch(),
@@ -115,6 +115,7 @@ final class DocumentRoutes {
 
     private static CompletableFuture<ApiResponse> submitEdit(ApiCall call) {
         return call.parseBody(EditBody::parse)
+                .thenCompose(edit -> edit.trackIfSuggested(call))
                 .thenCompose(edit -> call.requestWrite(edit.toRequest(call), DocumentResponse.Committed.class)
                         .exceptionally(failure -> {
                             throw edit.explainRefusal(HttpApi.toRefusal(failure));

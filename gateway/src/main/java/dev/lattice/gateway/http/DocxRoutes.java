@@ -2,6 +2,7 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.docx.DocxImport;
+import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Omission;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Imports DOCX files. See docs/docx.md. */
 final class DocxRoutes {
@@ -55,10 +57,17 @@ final class DocxRoutes {
     }
 
     private static DocxImport parseFile(ByteChunks body, CostMeter meter) {
+        DocxImport file = runMetered(body, meter, memory -> DocxImport.convertFile(body.joinChunks(), memory));
+        meter.releaseBytes(Math.max(0, meter.getByteCount() - file.content().size()));
+        return file;
+    }
+
+    /** Runs a conversion of {@code body}, and charges its memory to {@code meter}. */
+    static <T> T runMetered(ByteChunks body, CostMeter meter, Function<MemoryMeter, T> conversion) {
         long[] usedBytes = {body.size()};
         try {
             meter.addBytes(body.size());
-            DocxImport file = DocxImport.convertFile(body.joinChunks(), byteCount -> {
+            return conversion.apply(byteCount -> {
                 // Throws once the client has left.
                 meter.addCost(1);
                 usedBytes[0] += byteCount;
@@ -66,8 +75,6 @@ final class DocxRoutes {
                     meter.addBytes(usedBytes[0] - meter.getByteCount() + RESERVATION_BYTES);
                 }
             });
-            meter.releaseBytes(Math.max(0, meter.getByteCount() - file.content().size()));
-            return file;
         } catch (InvalidDeltaException exception) {
             throw RefusalException.fromInvalidDelta(exception);
         } catch (CostMeter.TooCostlyException exception) {
@@ -77,7 +84,7 @@ final class DocxRoutes {
         }
     }
 
-    private static void writeOmissions(JsonGenerator json, Map<Omission, Integer> omissions) throws IOException {
+    static void writeOmissions(JsonGenerator json, Map<Omission, Integer> omissions) throws IOException {
         json.writeArrayFieldStart("omissions");
         for (Map.Entry<Omission, Integer> omission : omissions.entrySet()) {
             json.writeStartObject();

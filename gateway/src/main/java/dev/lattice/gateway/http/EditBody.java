@@ -4,18 +4,22 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.SuggestionTracker;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.link.DocumentRequest;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a request that submits an edit. */
@@ -27,6 +31,7 @@ final class EditBody {
     private long clientSeq;
     private long baseSeq;
     private long conflictId;
+    private boolean isSuggested;
     private byte @Nullable [] delta;
     private @Nullable Delta parsedDelta;
     private byte[] originals = {};
@@ -49,9 +54,32 @@ final class EditBody {
         }
         if (edit.parsedDelta != null) {
             edit.originals = Originals.encodeEdit(edit.clientSeq, edit.baseSeq, edit.parsedDelta);
-            edit.parsedDelta = null;
+            edit.parsedDelta = edit.isSuggested ? edit.parsedDelta : null;
         }
         return edit;
+    }
+
+    /** With the field {@code suggest}, replaces the delta by the one that suggests it. */
+    CompletableFuture<EditBody> trackIfSuggested(ApiCall call) {
+        Delta plainEdit = parsedDelta;
+        if (plainEdit == null) {
+            return CompletableFuture.completedFuture(this);
+        }
+        String id = SuggestionRoutes.deriveSuggestionId(
+                new ByteWriter().writeString(clientId).writeVarint(clientSeq).toByteArray());
+        var tracker = new SuggestionTracker(id, call.getGrant().user());
+        return HistoryRoutes.readVersion(call, baseSeq)
+                .thenCompose(base ->
+                        call.convert(base.chunks().size() + (long) Objects.requireNonNull(delta).length, () -> {
+                            Document content = SuggestionRoutes.decodeDocument(base.chunks());
+                            Schema.validateBounds(plainEdit, content.getLength());
+                            Delta tracked = tracker.trackEdit(plainEdit, content);
+                            delta = DeltaCodec.encode(tracked);
+                            originals = Originals.encodeEdit(clientSeq, baseSeq, tracked);
+                            return tracked;
+                        }))
+                .thenCompose(tracked -> SuggestionRoutes.requireReadableValues(call, baseSeq, tracked))
+                .thenApply(tracked -> this);
     }
 
     /**
@@ -67,13 +95,18 @@ final class EditBody {
                 Objects.requireNonNull(delta),
                 call.createOriginals(originals, resumeToken),
                 call.getAuthorName(),
-                conflictId);
+                conflictId,
+                call.isSuggester());
     }
 
     /** Replaces the owner's rejection of the placeholder with the real cause. */
     RefusalException explainRefusal(RefusalException refusal) {
         if (deltaRefusal == null) {
-            return refusal;
+            return refusal.getCode() == ErrorCode.FORBIDDEN && !isSuggested
+                    ? new RefusalException(
+                            ErrorCode.FORBIDDEN,
+                            refusal.getMessage() + ". Send it with suggest=true and a new clientId")
+                    : refusal;
         }
         return switch (refusal.getCode()) {
             case INVALID_DELTA -> deltaRefusal;
@@ -92,6 +125,7 @@ final class EditBody {
             case "baseSeq" -> baseSeq = Json.readPositiveLong(name, parser);
             case "conflictId" -> conflictId = ApiCall.parseNumber(name, Json.readString(name, parser), 1);
             case "resumeToken" -> resumeToken = readResumeToken(name, parser);
+            case "suggest" -> isSuggested = Json.readBoolean(name, parser);
             case "delta" -> readDelta(parser);
             default -> throw Json.createMalformed("Unknown field " + name);
         }

@@ -2,6 +2,8 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.export.ExportFormat;
+import dev.lattice.gateway.export.RedlineContent;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
@@ -41,7 +43,7 @@ final class HistoryRoutes {
             createRoute("GET", "/authors", Role.VIEWER, 0, HistoryRoutes::listAuthors)
                     .withQueryParameters("after"),
             createRoute("GET", "/redline", Role.VIEWER, 0, HistoryRoutes::readRedline)
-                    .withQueryParameters("from", "to"),
+                    .withQueryParameters("from", "to", "format"),
             createRoute("POST", "/restore", Role.EDITOR, MAX_BODY_BYTES, HistoryRoutes::restoreVersion)
                     .withIfMatch());
 
@@ -168,14 +170,32 @@ final class HistoryRoutes {
                 call.findQueryNumber("from", 1).orElseThrow(() -> Json.createMalformed("Parameter from is missing"));
         call.getGrant().requireVersion(fromSeq);
         long toSeq = call.findQueryNumber("to", 1).orElse(0);
+        String format = call.findQueryParameter("format").orElse("json");
+        if (!format.matches("json|docx")) {
+            throw Json.createMalformed("Parameter format must be json or docx");
+        }
         return call.requestOwner(new DocumentRequest.ReadRedline(fromSeq, toSeq), DocumentResponse.Redline.class)
-                .thenCompose(redline -> call.convertInPieces(
-                                redline.estimateBytes(), () -> RedlineBody.needsEarlierVersion(redline.chunks()))
-                        .thenCompose(needsEarlier -> needsEarlier
-                                ? readVersion(call, fromSeq)
-                                        .thenCompose(earlier -> renderRedline(
-                                                call, fromSeq, redline, new ChunkedDelta(earlier.chunks())))
-                                : renderRedline(call, fromSeq, redline, null)));
+                .thenCompose(redline -> format.equals("docx")
+                        ? exportRedline(call, fromSeq, redline)
+                        : call.convertInPieces(
+                                        redline.estimateBytes(),
+                                        () -> RedlineBody.needsEarlierVersion(redline.chunks()))
+                                .thenCompose(needsEarlier -> needsEarlier
+                                        ? readVersion(call, fromSeq)
+                                                .thenCompose(earlier -> renderRedline(
+                                                        call, fromSeq, redline, new ChunkedDelta(earlier.chunks())))
+                                        : renderRedline(call, fromSeq, redline, null)));
+    }
+
+    private static CompletableFuture<ApiResponse> exportRedline(
+            ApiCall call, long fromSeq, DocumentResponse.Redline redline) {
+        return readVersion(call, fromSeq)
+                .thenCompose(earlier -> call.convert(
+                        redline.estimateBytes() + earlier.chunks().size(),
+                        () -> ByteChunks.wrap(DeltaCodec.encode(RedlineContent.createContent(
+                                redline.chunks(), SuggestionRoutes.decodeDocument(earlier.chunks()))))))
+                .thenCompose(content -> LifecycleRoutes.exportContent(
+                        call, content, List.of(), ExportFormat.DOCX, "v" + fromSeq + "-v" + redline.toSeq()));
     }
 
     private static CompletableFuture<ApiResponse> renderRedline(
@@ -218,7 +238,7 @@ final class HistoryRoutes {
                                 DocumentResponse.Committed.class)));
     }
 
-    private static ApiResponse createSeqResponse(DocumentResponse.Committed committed) {
+    static ApiResponse createSeqResponse(DocumentResponse.Committed committed) {
         return ApiResponse.createJson(200, json -> json.writeNumberField("seq", committed.seq()));
     }
 }

@@ -33,6 +33,8 @@ public final class HttpApi {
                     ConflictRoutes.ROUTES,
                     CommentRoutes.ROUTES,
                     NameRoutes.ROUTES,
+                    SuggestionRoutes.ROUTES,
+                    ReturnedDraftRoutes.ROUTES,
                     RevocationRoutes.ROUTES)
             .flatMap(List::stream)
             .toList();

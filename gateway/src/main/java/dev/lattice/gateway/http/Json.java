@@ -94,6 +94,13 @@ public final class Json {
         }
     }
 
+    static boolean readBoolean(String name, JsonParser parser) throws IOException {
+        if (!parser.currentToken().isBoolean()) {
+            throw createMalformed("Field " + name + " must be true or false");
+        }
+        return parser.getBooleanValue();
+    }
+
     public static long readPositiveLong(String name, JsonParser parser) throws IOException {
         if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT) || parser.getLongValue() < 1) {
             throw createMalformed("Field " + name + " must be a positive integer");

@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.export.ContentDigest;
 import dev.lattice.gateway.export.ExportFormat;
+import dev.lattice.ot.SuggestionResolver.Decision;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
@@ -13,7 +14,10 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What ends the drafting of a document: export, freeze and deletion. See docs/history.md. */
 final class LifecycleRoutes {
@@ -27,7 +31,7 @@ final class LifecycleRoutes {
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument)
-                    .withQueryParameters("format", "seq", "time", DocxComments.PARAMETER)
+                    .withQueryParameters("format", "seq", "time", "suggestions", DocxComments.PARAMETER)
                     .withIfMatch(),
             new ApiRoute(
                             "POST",
@@ -53,30 +57,61 @@ final class LifecycleRoutes {
         ExportFormat format = ExportFormat.findFormat(
                         call.findQueryParameter("format").orElse("text"))
                 .orElseThrow(() -> Json.createMalformed("Parameter format must be text, html, json or docx"));
-        if (format == ExportFormat.DOCX) {
+        Optional<Decision> decision = call.findQueryParameter("suggestions").map(value -> switch (value) {
+            case "accepted" -> Decision.ACCEPT;
+            case "rejected" -> Decision.REJECT;
+            default -> throw Json.createMalformed("Parameter suggestions must be accepted or rejected");
+        });
+        if (format == ExportFormat.DOCX && decision.isEmpty()) {
             return DocxComments.readVersion(call)
-                    .thenCompose(source -> call.convertOffLoop(
-                            source.version().chunks().size(),
-                            () -> createExport(call, source.version(), source.threads(), format)));
+                    .thenCompose(source -> exportContent(
+                            call,
+                            source.version().chunks(),
+                            source.threads(),
+                            format,
+                            "v" + source.version().seq()));
         }
-        return HistoryRoutes.readSelectedVersion(call)
-                .thenCompose(version -> call.convertInPieces(
-                        version.chunks().size(), () -> createExport(call, version, List.of(), format)));
+        return HistoryRoutes.readSelectedVersion(call).thenCompose(version -> {
+            ByteChunks content = version.chunks();
+            String suffix = "v" + version.seq();
+            return decision.isEmpty()
+                    ? exportContent(call, content, List.of(), format, suffix)
+                    : call.convert(content.size(), () -> SuggestionRoutes.resolveAll(content, decision.get()))
+                            .thenCompose(resolved -> exportContent(
+                                    call,
+                                    resolved,
+                                    List.of(),
+                                    format,
+                                    suffix + (decision.get() == Decision.ACCEPT ? "-accepted" : "-rejected")));
+        });
     }
 
-    private static ApiResponse createExport(
-            ApiCall call, DocumentResponse.Content version, List<CommentThread> threads, ExportFormat format) {
-        String documentId = call.getDocumentId();
-        return call.renderResponse(
-                        version.chunks().size(),
-                        format.getContentType(),
-                        output -> format.writeFile(
-                                documentId, new ChunkedDelta(version.chunks()), threads, output, output::reserveBytes))
-                .withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
-                .withHeader(
-                        "Content-Disposition",
-                        "attachment; filename=\"%s-v%d.%s\""
-                                .formatted(documentId, version.seq(), format.getExtension()));
+    /** @param nameSuffix follows the document's ID in the name of the file */
+    static CompletableFuture<ApiResponse> exportContent(
+            ApiCall call, ByteChunks content, List<CommentThread> threads, ExportFormat format, String nameSuffix) {
+        CompletableFuture<Map<String, String>> authorNames = format == ExportFormat.DOCX || format == ExportFormat.HTML
+                ? SuggestionRoutes.readAuthorNames(call, content)
+                : CompletableFuture.completedFuture(Map.of());
+        return authorNames.thenCompose(names -> {
+            Supplier<ApiResponse> render = () -> call.renderResponse(
+                            content.size(),
+                            format.getContentType(),
+                            output -> format.writeFile(
+                                    call.getDocumentId(),
+                                    new ChunkedDelta(content),
+                                    threads,
+                                    names,
+                                    output,
+                                    output::reserveBytes))
+                    .withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
+                    .withHeader(
+                            "Content-Disposition",
+                            "attachment; filename=\"%s-%s.%s\""
+                                    .formatted(call.getDocumentId(), nameSuffix, format.getExtension()));
+            return format == ExportFormat.DOCX
+                    ? call.convertOffLoop(content.size(), render)
+                    : call.convertInPieces(content.size(), render);
+        });
     }
 
     private static CompletableFuture<ApiResponse> freezeDocument(ApiCall call) {
@@ -116,6 +151,7 @@ final class LifecycleRoutes {
     private static DocumentRequest.Freeze parseFreeze(String user, String authorName, ByteChunks body) {
         List<Long> seqs = new ArrayList<>();
         boolean[] ignoresConflicts = {false};
+        boolean[] ignoresSuggestions = {false};
         List<Long> acceptedConflictIds = new ArrayList<>();
         Json.readObject(body, (name, parser) -> {
             switch (name) {
@@ -126,6 +162,7 @@ final class LifecycleRoutes {
                     }
                     seqs.add(0L);
                 }
+                case "ignoreSuggestions" -> ignoresSuggestions[0] = Json.readBoolean(name, parser);
                 case "ignoreConflicts" -> {
                     if (parser.currentToken().isBoolean()) {
                         ignoresConflicts[0] = parser.getBooleanValue();
@@ -144,7 +181,8 @@ final class LifecycleRoutes {
         if (seqs.size() != 1) {
             throw Json.createMalformed("The body needs exactly one of the fields seq and latest");
         }
-        return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0], authorName, acceptedConflictIds);
+        return new DocumentRequest.Freeze(
+                user, seqs.get(0), !ignoresConflicts[0], authorName, acceptedConflictIds, ignoresSuggestions[0]);
     }
 
     private static CompletableFuture<ApiResponse> describeFreeze(ApiCall call, DocumentResponse.Frozen freeze) {

@@ -9,8 +9,10 @@ import dev.lattice.protocol.link.DocumentResponse;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The display names of the users whose IDs every viewer gets from the open conflicts and the freeze. See docs/history.md. */
 final class NameRoutes {
@@ -28,6 +30,14 @@ final class NameRoutes {
                     return readAuthors(call, users, "", new ArrayList<>());
                 }))
                 .thenApply(authors -> ApiResponse.createJson(200, json -> json.writePOJOField("authors", authors)));
+    }
+
+    /** Returns the display name of each of {@code users} who has one. */
+    static CompletableFuture<Map<String, String>> readNames(ApiCall call, Set<String> users) {
+        return users.isEmpty()
+                ? CompletableFuture.completedFuture(Map.of())
+                : readAuthors(call, users, "", new ArrayList<>())
+                        .thenApply(authors -> authors.stream().collect(Collectors.toMap(Author::user, Author::name)));
     }
 
     /** Returns the user who froze the document, if any. */

@@ -69,7 +69,8 @@ public final class Subscription {
             ClientMessage.Submit edit,
             Originals originals,
             String authorName,
-            byte[] declaration) {
+            byte[] declaration,
+            boolean isSuggester) {
         lastEditTick = subscriptions.getTick();
         markUsed();
         if (!accepted || link == null) {
@@ -91,7 +92,8 @@ public final class Subscription {
                 edit.continuation(),
                 originals,
                 authorName,
-                declaration));
+                declaration,
+                isSuggester));
         return true;
     }
 

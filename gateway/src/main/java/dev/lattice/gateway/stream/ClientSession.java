@@ -480,7 +480,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     private EditForwarder prepareForwarder(ClientMessage.Submit submit) {
         // A viewer that resumes may have sent edits as an editor, and needs the owner's answer for them.
-        getGrant().requireRole(documentId, resumed ? Role.VIEWER : Role.EDITOR);
+        getGrant().requireRole(documentId, resumed ? Role.VIEWER : Role.SUGGESTER);
         if (submit.continuation() && !isEnabled(Feature.CONTINUATIONS)) {
 
             throw new MalformedDataException("a continuation is not permitted at featureLevel=" + featureLevel);

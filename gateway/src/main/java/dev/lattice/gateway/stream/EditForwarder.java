@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.Subscription;
@@ -131,7 +132,10 @@ final class EditForwarder {
     }
 
     private boolean isReadOnly() {
-        return !session.getGrant().role().canEdit();
+        Role role = session.getGrant().role();
+        // An owner of an earlier release would not limit a suggester.
+        return !role.canEdit()
+                || (role == Role.SUGGESTER && !context.clusterLevel().isEnabled(Feature.SCHEMA_2));
     }
 
     /** Returns false if the client must resend. */
@@ -182,7 +186,8 @@ final class EditForwarder {
                 authorName,
                 submit.declarationBytes() > 0 && context.clusterLevel().isEnabled(Feature.DECLARATIONS)
                         ? Arrays.copyOfRange(bytes, declarationStart, bytes.length)
-                        : GatewayMessage.Submit.NO_DECLARATION);
+                        : GatewayMessage.Submit.NO_DECLARATION,
+                session.getGrant().role() == Role.SUGGESTER);
     }
 
     /** A version that the user could read on this connection is no secret later. */

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -144,6 +145,7 @@ class DocumentExportTest {
                         "deal",
                         new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))),
                         List.of(),
+                        Map.of(),
                         OutputStream.nullOutputStream(),
                         byteCount -> {
                             reservedBytes[0] += byteCount;
@@ -227,7 +229,7 @@ class DocumentExportTest {
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
         assertThatThrownBy(() -> ExportFormat.HTML.writeFile(
-                        "deal", encoded, List.of(), OutputStream.nullOutputStream(), byteCount -> {}))
+                        "deal", encoded, List.of(), Map.of(), OutputStream.nullOutputStream(), byteCount -> {}))
                 .hasMessageContaining("exceeds");
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(400_000_000);
@@ -253,6 +255,7 @@ class DocumentExportTest {
                 "deal",
                 new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))),
                 List.of(),
+                Map.of(),
                 output,
                 byteCount -> {});
         return output.toString(StandardCharsets.UTF_8);

@@ -208,6 +208,10 @@ final class GeneratorLoop implements AutoCloseable {
         return target.tokens().issueEditorToken(user, documentId);
     }
 
+    String issueSuggesterToken(String user, String documentId) {
+        return target.tokens().issueSuggesterToken(user, documentId);
+    }
+
     void addClient(LoadClient client) {
         clients.add(client);
     }

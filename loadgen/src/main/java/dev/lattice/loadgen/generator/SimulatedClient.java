@@ -38,9 +38,13 @@ class SimulatedClient extends LoadClient implements DocumentListener {
         client = new DocumentClient(
                 loop.getEnvironment(gatewayIndexes),
                 documentId,
-                callback -> callback.accept(loop.issueToken(user, documentId)),
+                callback -> callback.accept(issueToken(user, documentId)),
                 fullCopy != null ? fullCopy : new LengthOnlyCopy(),
                 this);
+    }
+
+    String issueToken(String tokenUser, String tokenDocumentId) {
+        return loop.issueToken(tokenUser, tokenDocumentId);
     }
 
     /** Records the latency of the keystrokes of {@code document}'s typists in the timeline {@code timelineName}. */

@@ -40,6 +40,9 @@ final class Typist extends SimulatedClient {
             sharedClauses = new SharedClauses(content.getInsertedLength(), group.sharedCharacters());
         }
         model = new TypingModel(loop.random, content, sharedClauses);
+        if (group.suggests()) {
+            model.suggestAs(keyboard.record.getUser());
+        }
         super.onSnapshot(seq, content);
     }
 
@@ -81,6 +84,13 @@ final class Typist extends SimulatedClient {
             addError("could not type: " + exception.getMessage());
             client.close();
         }
+    }
+
+    @Override
+    String issueToken(String tokenUser, String tokenDocumentId) {
+        return group.suggests()
+                ? loop.issueSuggesterToken(tokenUser, tokenDocumentId)
+                : super.issueToken(tokenUser, tokenDocumentId);
     }
 
     @Override

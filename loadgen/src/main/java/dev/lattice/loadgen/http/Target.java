@@ -31,6 +31,8 @@ public record Target(
     public interface TokenSource {
         String issueEditorToken(String user, String documentId);
 
+        String issueSuggesterToken(String user, String documentId);
+
         /** Returns a token for every document and its history. */
         String issueAdminToken(String user);
     }

@@ -3,7 +3,10 @@ package dev.lattice.loadgen.typing;
 import dev.lattice.loadgen.typing.Keystroke.Action;
 import dev.lattice.loadgen.typing.SharedClauses.Word;
 import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.SuggestionTracker;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class TypingModel {
     private static final int MAX_RUN_LENGTH = 256;
     private static final double FOLLOWING_JUMP_SHARE = 0.25;
+    private static final int FIRST_SUGGESTION_ID = 10_000_000;
+    /** Of a suggester's backspaces. The others delete, as in the suggester's own insertion. */
+    private static final double MARKING_BACKSPACE_SHARE = 0.5;
+
     private static final Attributes CLAUSE = Attributes.of("block", "ordered");
 
     /** An edit, and the text that the typist sees it delete. */
@@ -32,6 +39,12 @@ public final class TypingModel {
     private int caret;
     private int previousCaret;
     private boolean followsNextRemoteInsert;
+
+    /** Null unless the typist suggests. Each jump starts another suggestion. */
+    private @Nullable SuggestionTracker suggestion;
+
+    private Attributes insertionMark = Attributes.NONE;
+    private int suggestionCount;
 
     /** Chooses positions in {@code content}, which is the typist's copy. */
     public TypingModel(RandomGenerator random, Delta content, @Nullable SharedClauses sharedClauses) {
@@ -62,6 +75,12 @@ public final class TypingModel {
         }
     }
 
+    /** Makes all further edits suggestions of {@code user}, with IDs as long as those of the SDK. */
+    public void suggestAs(String user) {
+        suggestion = new SuggestionTracker(String.valueOf(FIRST_SUGGESTION_ID + suggestionCount++), user);
+        insertionMark = suggestion.trackInsert(Attributes.NONE);
+    }
+
     public int getCaret() {
         return caret;
     }
@@ -70,6 +89,9 @@ public final class TypingModel {
     public TypedEdit typeKey(Keystroke keystroke) {
         if (keystroke.jumps()) {
             jump(keystroke.position());
+            if (suggestion != null) {
+                suggestAs(suggestion.author());
+            }
         }
         TypedEdit edit = changeText(keystroke).orElseGet(() -> insertText(keystroke));
         followEdit(edit.delta());
@@ -99,7 +121,8 @@ public final class TypingModel {
     private Optional<TypedEdit> changeText(Keystroke keystroke) {
         Action action = keystroke.action();
         if (action == Action.BACKSPACE && !run.isEmpty()) {
-            return Optional.of(deleteLastCodePoint());
+            boolean marksText = suggestion != null && keystroke.position() < MARKING_BACKSPACE_SHARE;
+            return Optional.of(marksText ? markLastCodePoint() : deleteLastCodePoint());
         } else if (action == Action.FORMAT_RUN && !run.isEmpty()) {
             return Optional.of(formatText(runStart, run.length(), keystroke.format()));
         } else if (sharedClauses != null
@@ -119,7 +142,8 @@ public final class TypingModel {
     private TypedEdit insertText(Keystroke keystroke) {
         String text = keystroke.text();
         boolean isLine = keystroke.action() == Action.LINE;
-        var edit = new TypedEdit(Delta.insertAt(caret, text, isLine ? CLAUSE : Attributes.NONE), "");
+        var edit =
+                new TypedEdit(Delta.insertAt(caret, text, isLine ? CLAUSE.withAll(insertionMark) : insertionMark), "");
         caret += text.length();
         if (isLine || keystroke.action() == Action.MARKER || run.length() + text.length() > MAX_RUN_LENGTH) {
             moveCaret(caret);
@@ -136,6 +160,15 @@ public final class TypingModel {
         run.setLength(run.length() - deletedText.length());
         caret -= deletedText.length();
         return deleteAtCaret(deletedText);
+    }
+
+    /** Makes the edit of a backspace over another user's text, which the typist could not do without a copy of it. */
+    private TypedEdit markLastCodePoint() {
+        String text = run.substring(run.offsetByCodePoints(run.length(), -1));
+        run.setLength(run.length() - text.length());
+        caret -= text.length();
+        Component deletion = Objects.requireNonNull(suggestion).trackDelete(Component.insert(text, Attributes.NONE));
+        return new TypedEdit(Delta.builder().retain(caret).append(deletion).build(), "");
     }
 
     private TypedEdit deleteAtCaret(String deletedText) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param pasteShare the share of keystrokes that paste
  * @param pasteCharacters the longest paste
  * @param sharedCharacters if positive, all typing is in clauses of this length, whose words anybody deletes and formats
+ * @param suggests whether the typists of the Java client have the role suggester
  * @param gateways indexes of the gateways that the clients use, starting with the first; empty for all, at random
  * @param overloadStartSecond with {@code overloadEndSecond}, the only part of the measured period in which this group
  *     types, which the report declares as overload
@@ -40,6 +41,7 @@ public record DocumentGroup(
         double pasteShare,
         int pasteCharacters,
         int sharedCharacters,
+        boolean suggests,
         List<Integer> gateways,
         int overloadStartSecond,
         int overloadEndSecond,
@@ -84,7 +86,7 @@ public record DocumentGroup(
         Ranges.require("agents", agents, 0, typists);
         Ranges.require("pasteShare", pasteShare, 0, 0.5);
         Ranges.require("pasteCharacters", pasteCharacters, 1, 2e6);
-        Ranges.require("sharedCharacters", sharedCharacters, 0, characterSigma > 0 ? 0 : characters / 2);
+        Ranges.require("sharedCharacters", sharedCharacters, 0, characterSigma > 0 || suggests ? 0 : characters / 2);
         Ranges.require("overloadStartSecond", overloadStartSecond, 0, overloadEndSecond);
     }
 

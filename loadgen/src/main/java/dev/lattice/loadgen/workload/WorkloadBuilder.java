@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 public final class WorkloadBuilder {
     public static final List<String> BUILT_IN_NAMES = List.of(
             "hot-room",
+            "hot-room-suggesting",
             "closing-call",
             "closing-call-short",
             "audience",

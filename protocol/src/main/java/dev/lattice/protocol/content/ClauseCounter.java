@@ -3,6 +3,7 @@ package dev.lattice.protocol.content;
 import static dev.lattice.protocol.content.ListDefinition.LEVEL_COUNT;
 
 import dev.lattice.ot.Attributes;
+import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.content.ListDefinition.Level;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,18 +28,25 @@ public final class ClauseCounter {
         String block = attributes.getString("block");
         String list = attributes.getString("list");
         int level = attributes.getInteger("indent", 0);
-        if (block.equals("h1")) {
+        // As in Word, the lines after a suggested deletion have the labels that they keep once it is accepted.
+        boolean isDeleted = SuggestionMark.isDeleted(attributes);
+        if (block.equals("h1") && !isDeleted) {
             countsById.remove(ListDefinition.DEFAULT.counterId());
         }
         if (!block.isEmpty() && !list.isEmpty()) {
-            return countItem(definitions.computeIfAbsent(list, ListDefinition::parseValue), level);
+            return labelItem(definitions.computeIfAbsent(list, ListDefinition::parseValue), level, isDeleted);
         }
         if (block.equals("bullet")) {
             var counts = new int[level + 1];
             Arrays.fill(counts, UNUSED);
             return new Label(ListDefinition.DEFAULT_BULLETS, counts);
         }
-        return block.equals("ordered") ? countItem(ListDefinition.DEFAULT, level) : null;
+        return block.equals("ordered") ? labelItem(ListDefinition.DEFAULT, level, isDeleted) : null;
+    }
+
+    /** Returns the label of the next item of {@code list}, and counts it unless its deletion is suggested. */
+    public Label labelItem(ListDefinition list, int level, boolean isDeleted) {
+        return isDeleted ? peekItem(list, level) : countItem(list, level);
     }
 
     /** Counts the next item of {@code list}, which must be one object for all its items. */
@@ -47,7 +55,7 @@ public final class ClauseCounter {
     }
 
     /** Returns what {@link #countItem} would, and counts nothing. */
-    public Label peekItem(ListDefinition list, int level) {
+    private Label peekItem(ListDefinition list, int level) {
         return advanceCounts(
                 list, level, getCounts(list).clone(), getUsedLevels(list).clone());
     }

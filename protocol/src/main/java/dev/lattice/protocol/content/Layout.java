@@ -4,6 +4,7 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.SuggestionMark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -182,6 +183,12 @@ public final class Layout {
         return found;
     }
 
+    /** Returns whether {@code mark} only makes its text the target of a suggested cross-reference. */
+    public static boolean changesOnlyBookmarks(SuggestionMark mark) {
+        return mark.kind() == SuggestionMark.Kind.FORMAT
+                && mark.changes().keySet().stream().allMatch(key -> key.startsWith(BOOKMARK_PREFIX));
+    }
+
     static void requireBufferedCount(String name, int count) {
         if (count > MAX_BUFFERED_COUNT) {
             throw new InvalidDeltaException(
@@ -196,7 +203,10 @@ public final class Layout {
         Label label = bookmark.line.label();
         return switch (form) {
             case "position" -> bookmark.line.index() <= line.index() ? "above" : "below";
-            case "text" -> formatText(runs);
+            case "text" ->
+                formatText(runs.stream()
+                        .filter(run -> !SuggestionMark.isDeleted(run.attributes()))
+                        .toList());
             case "note" ->
                 runs.stream()
                         .map(Component::attributes)

@@ -21,7 +21,7 @@ public record Table(String noteId, List<Integer> columnWidths, List<List<Cell>> 
         Cell origin = this;
 
         Cell(List<Line> lines, Attributes attributes) {
-            this.lines = lines;
+            this.lines = List.copyOf(lines);
             this.attributes = attributes;
         }
 

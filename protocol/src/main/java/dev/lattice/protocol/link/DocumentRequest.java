@@ -48,7 +48,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readBytes(),
                         Originals.readAppended(fields),
                         Author.readAppendedName(fields),
-                        fields.hasRemaining() ? fields.readVarint() : 0);
+                        fields.hasRemaining() ? fields.readVarint() : 0,
+                        fields.hasRemaining() && fields.readBoolean());
             case ReadPlacement.TYPE -> new ReadPlacement();
             case Catalog.TYPE -> new Catalog(CatalogRequest.readFrom(fields));
             case SetHold.TYPE -> new SetHold(fields.readString(), fields.readBoolean());
@@ -67,7 +68,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readVarint(),
                         fields.readBoolean(),
                         Author.readAppendedName(fields),
-                        fields.hasRemaining() ? fields.readList(ByteReader::readVarint) : List.of());
+                        fields.hasRemaining() ? fields.readList(ByteReader::readVarint) : List.of(),
+                        fields.hasRemaining() && fields.readBoolean());
             case ReadFreeze.TYPE -> new ReadFreeze();
             case StoreConflict.TYPE ->
                 new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
@@ -209,7 +211,8 @@ public sealed interface DocumentRequest extends TypedMessage {
             byte[] delta,
             Originals originals,
             String authorName,
-            long conflictId)
+            long conflictId,
+            boolean isSuggester)
             implements DocumentRequest {
         public static final int TYPE = 4;
 
@@ -221,7 +224,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                 byte[] delta,
                 Originals originals,
                 String authorName) {
-            this(user, clientId, clientSeq, baseSeq, delta, originals, authorName, 0);
+            this(user, clientId, clientSeq, baseSeq, delta, originals, authorName, 0, false);
         }
 
         public SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta) {
@@ -245,7 +248,13 @@ public sealed interface DocumentRequest extends TypedMessage {
                     .writeVarint(clientSeq)
                     .writeVarint(baseSeq)
                     .writeBytes(delta);
-            if (conflictId != 0) {
+            if (isSuggester) {
+                originals
+                        .writeField(writer)
+                        .writeString(authorName)
+                        .writeVarint(conflictId)
+                        .writeBoolean(true);
+            } else if (conflictId != 0) {
                 originals.writeField(writer).writeString(authorName).writeVarint(conflictId);
             } else if (authorName.isEmpty()) {
                 originals.writeAppended(writer);
@@ -420,7 +429,13 @@ public sealed interface DocumentRequest extends TypedMessage {
      * @param refusesConflicts whether an open conflict prevents it
      * @param acceptedConflictIds the conflicts that are exempt from {@code refusesConflicts}
      */
-    record Freeze(String user, long seq, boolean refusesConflicts, String authorName, List<Long> acceptedConflictIds)
+    record Freeze(
+            String user,
+            long seq,
+            boolean refusesConflicts,
+            String authorName,
+            List<Long> acceptedConflictIds,
+            boolean ignoresSuggestions)
             implements DocumentRequest {
         public static final int TYPE = 21;
 
@@ -433,11 +448,11 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
 
         public Freeze(String user, long seq, boolean refusesConflicts, String authorName) {
-            this(user, seq, refusesConflicts, authorName, List.of());
+            this(user, seq, refusesConflicts, authorName, List.of(), false);
         }
 
         public Freeze withSeq(long newSeq) {
-            return new Freeze(user, newSeq, refusesConflicts, authorName, acceptedConflictIds);
+            return new Freeze(user, newSeq, refusesConflicts, authorName, acceptedConflictIds, ignoresSuggestions);
         }
 
         @Override
@@ -448,7 +463,11 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(user).writeVarint(seq).writeBoolean(refusesConflicts);
-            if (acceptedConflictIds.isEmpty()) {
+            if (ignoresSuggestions) {
+                writer.writeString(authorName)
+                        .writeList(acceptedConflictIds, ByteWriter::writeVarint)
+                        .writeBoolean(true);
+            } else if (acceptedConflictIds.isEmpty()) {
                 Author.writeAppendedName(writer, authorName);
             } else {
                 writer.writeString(authorName).writeList(acceptedConflictIds, ByteWriter::writeVarint);

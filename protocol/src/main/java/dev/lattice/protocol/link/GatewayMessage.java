@@ -38,7 +38,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readBoolean(),
                         Originals.readAppended(fields),
                         Author.readAppendedName(fields),
-                        fields.hasRemaining() ? fields.readBytes() : Submit.NO_DECLARATION);
+                        fields.hasRemaining() ? fields.readBytes() : Submit.NO_DECLARATION,
+                        fields.hasRemaining() && fields.readBoolean());
             case Goodbye.TYPE -> new Goodbye();
             case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
             case PresenceChanges.TYPE ->
@@ -163,7 +164,8 @@ public sealed interface GatewayMessage extends TypedMessage {
             boolean continuation,
             Originals originals,
             String authorName,
-            byte[] declaration)
+            byte[] declaration,
+            boolean isSuggester)
             implements GatewayMessage {
         public static final int TYPE = 4;
         public static final byte[] NO_DECLARATION = {};
@@ -191,7 +193,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                     continuation,
                     originals,
                     "",
-                    NO_DECLARATION);
+                    NO_DECLARATION,
+                    false);
         }
 
         @Override
@@ -210,7 +213,13 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
-            if (declaration.length > 0) {
+            if (isSuggester) {
+                originals
+                        .writeField(writer)
+                        .writeString(authorName)
+                        .writeBytes(declaration)
+                        .writeBoolean(true);
+            } else if (declaration.length > 0) {
                 originals.writeField(writer).writeString(authorName).writeBytes(declaration);
             } else if (authorName.isEmpty()) {
                 originals.writeForOwner(writer);

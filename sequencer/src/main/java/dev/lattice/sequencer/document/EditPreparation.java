@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.PendingEdit;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.SuggesterRules;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
@@ -115,8 +116,12 @@ record EditPreparation(
                 ? new Bridge(submission.baseSeq(), List.of(pendingEdit))
                 : bridge.addEdit(submission.baseSeq(), pendingEdit, recentEntries);
         Delta delta = newBridge.transformToHead(recentEntries);
-        content.apply(delta);
         ClientKey client = submission.client();
+        if (submission.listener().isSuggester()) {
+            Schema.validateBounds(delta, content.getLength());
+            SuggesterRules.validateEdit(delta, content, client.user());
+        }
+        content.apply(delta);
         var entry = new Entry(
                 client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
         Declaration logged = declaration.toLogged(
@@ -161,6 +166,10 @@ record EditPreparation(
      */
     private long estimateRunCost(Delta edit) {
         int formattedLength = edit.getFormattedLength();
+        if (submission.listener().isSuggester()) {
+            // The rules read each deleted run.
+            formattedLength += edit.getInsertedLength() - edit.getLengthChange();
+        }
         if (formattedLength == 0 && edit.getComponentCount() <= MAX_KEYSTROKE_COMPONENT_COUNT) {
             return 0;
         }

@@ -67,7 +67,7 @@ final class EditRecorder {
                 && !accepted.isTrimmed()
                 && RecentRanges.isLocal(
                         delta,
-                        (start, end) -> accepted.content().createSnapshot().getText(start, end));
+                        (start, end) -> accepted.content().getSlice(start, end).getInsertedText());
         boolean mayCollide = isConcurrent
                 && (!isLocal || recentRanges.hasNearChange(submission.client(), declaration.seenSeq(), delta));
         if (isLocal) {

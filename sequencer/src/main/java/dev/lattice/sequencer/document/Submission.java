@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.store.ClientKey;
 import dev.lattice.store.ClientRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,20 @@ public record Submission(
 
     /** Returns the client's declaration or a derived one. Throws {@link MalformedDataException}. */
     Declaration decodeDeclaration() {
-        return declaration.length == 0 ? Declaration.derive(baseSeq, baseSeq) : Declaration.decode(declaration);
+        Declaration decoded =
+                declaration.length == 0 ? Declaration.derive(baseSeq, baseSeq) : Declaration.decode(declaration);
+        Declaration.References references = decoded.references();
+        if (references.isEmpty() || !listener.isSuggester()) {
+            return decoded;
+        }
+        // A dismissal would end other users' conflict, and a source could make a repair delete their text.
+        return decoded.withReferences(new Declaration.References(
+                List.of(),
+                references.lostRemovals(),
+                references.lostFormats(),
+                references.lostNeighbor(),
+                List.of(),
+                references.markedRanges()));
     }
 
     long getByteCount() {
@@ -139,6 +153,11 @@ public record Submission(
         /** Returns the display name to log with the edit, or an empty string. */
         default String getAuthorName() {
             return "";
+        }
+
+        /** Returns whether the edit's user has the role suggester. Any thread may call this. */
+        default boolean isSuggester() {
+            return false;
         }
 
         /** Not an outcome: the edit is being transformed through stored history. Run {@code onDisconnect} if its sender leaves. */

@@ -34,6 +34,7 @@ final class EditRequest implements Submission.Listener {
     private final byte[] delta;
     private final long conflictId;
     private final long requiredSeq;
+    private final boolean isSuggester;
 
     private EditRequest(
             ServiceContext context,
@@ -52,6 +53,7 @@ final class EditRequest implements Submission.Listener {
         baseSeq = request.baseSeq();
         delta = request.delta();
         conflictId = request.conflictId();
+        isSuggester = request.isSuggester();
     }
 
     static void handleRequest(
@@ -76,6 +78,11 @@ final class EditRequest implements Submission.Listener {
     @Override
     public long getRequiredSeq() {
         return requiredSeq;
+    }
+
+    @Override
+    public boolean isSuggester() {
+        return isSuggester;
     }
 
     @Override
@@ -172,6 +179,7 @@ final class EditRequest implements Submission.Listener {
     /** Returns no bytes if this edit can be no choice of a wording. Without {@code conflictId}, the text that it removes names the conflict. */
     private byte[] declareChoice() {
         if (baseSeq < 1
+                || isSuggester
                 || RestoreClientId.isRestore(client.clientId())
                 || !document.getCommittedHead().conflicts().hasHadConflicts()) {
             return Provenance.NONE.declaration();

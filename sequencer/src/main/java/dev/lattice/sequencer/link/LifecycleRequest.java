@@ -1,14 +1,19 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.ot.Document;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.document.ContentLoader;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.FreezeStamp;
 import dev.lattice.store.LogRecord;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +72,11 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
     }
 
     void freezeDocument(DocumentRequest.Freeze request) {
+        freezeDocument(request, 0);
+    }
+
+    /** @param checkedSeq a version that is known to have no suggestion, or 0 */
+    private void freezeDocument(DocumentRequest.Freeze request, long checkedSeq) {
         long assignedSeq = document.getAssignedSeq();
         if (request.seq() > document.getCommittedSeq()) {
             refuseFreeze(request.seq(), document.getCommittedSeq());
@@ -75,10 +85,19 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
             awaitCommit(() -> refuseFreeze(request.seq(), assignedSeq));
         } else if (document.isFreezeAppended()) {
             awaitCommit(this::readFreeze);
+        } else if (!request.ignoresSuggestions() && checkedSeq != assignedSeq) {
+            checkSuggestions(assignedSeq, () -> freezeDocument(request, assignedSeq));
         } else if (request.refusesConflicts()) {
             // An edit may be appended while the checks run, so the version is compared again afterwards.
-            var unchecked = new DocumentRequest.Freeze(request.user(), request.seq(), false, request.authorName());
-            new ConflictRequest(context, document, respond).awaitFreeze(request, () -> freezeDocument(unchecked));
+            var unchecked = new DocumentRequest.Freeze(
+                    request.user(),
+                    request.seq(),
+                    false,
+                    request.authorName(),
+                    List.of(),
+                    request.ignoresSuggestions());
+            new ConflictRequest(context, document, respond)
+                    .awaitFreeze(request, () -> freezeDocument(unchecked, checkedSeq));
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
@@ -87,6 +106,37 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
             document.appendAuthorName(request.user(), request.authorName());
             document.appendRecord(new LogRecord.Freeze(document.getDocumentId(), stamp));
             awaitCommit(this::readFreeze);
+        }
+    }
+
+    /** Runs {@code onAbsent} if version {@code assignedSeq} has no suggestion: at once if it is in memory, as it is while users type. */
+    private void checkSuggestions(long assignedSeq, Runnable onAbsent) {
+        Consumer<Boolean> onChecked = hasSuggestion -> {
+            if (hasSuggestion) {
+                awaitCommit(() -> respond.accept(Failures.createPermanent(
+                        ErrorCode.OPEN_SUGGESTIONS,
+                        "Version seq=" + assignedSeq
+                                + " has open suggestions; accept or reject them, or freeze with ignoreSuggestions")));
+            } else {
+                onAbsent.run();
+            }
+        };
+        if (assignedSeq == document.getCommittedSeq()
+                && document.getCommittedHead().schemaVersion() == Schema.INITIAL_VERSION) {
+            onAbsent.run();
+            return;
+        }
+        Document content = context.activeDocuments().copyContent(document);
+        if (content != null) {
+            onChecked.accept(content.hasSuggestion());
+        } else {
+            ContentLoader.loadContent(
+                    document,
+                    respond.job(),
+                    TaskClass.CONTENT,
+                    reader -> reader.readContent(assignedSeq, null).hasSuggestion(),
+                    onChecked,
+                    respond::accept);
         }
     }
 

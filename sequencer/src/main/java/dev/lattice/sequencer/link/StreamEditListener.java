@@ -18,6 +18,11 @@ record StreamEditListener(
     private static final int OLD_BASE_RETRY_MILLIS = 50;
 
     @Override
+    public boolean isSuggester() {
+        return submit.isSuggester();
+    }
+
+    @Override
     public String getAuthorName() {
         return submit.authorName();
     }

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's machine. It takes a token as the name of a user who may edit every document. */
+/** A gateway's machine. It takes a token as the name of a user who may edit every document, or with the prefix {@code suggester-} suggest. */
 public final class GatewayHost extends Host {
     private static final long BUDGET_BYTES = 96 << 20;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
@@ -97,7 +97,15 @@ public final class GatewayHost extends Host {
                                 ? new GatewayIdentity(getName(), getCell(), getUrl().toString(), zone)
                                 : new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
-                        user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0, 0),
+                        user -> new Grant(
+                                user,
+                                user,
+                                Grant.ALL_DOCUMENTS,
+                                user.startsWith("suggester-") ? Role.SUGGESTER : Role.EDITOR,
+                                false,
+                                Long.MAX_VALUE,
+                                0,
+                                0),
                         RESUME_SECRET,
                         cluster.getSettings().userLimits()));
         core = newCore;

@@ -1,0 +1,280 @@
+package dev.lattice.docx.compare;
+
+import static dev.lattice.docx.compare.Alignment.NO_MATCH;
+
+import dev.lattice.docx.MemoryMeter;
+import dev.lattice.docx.Omission;
+import dev.lattice.docx.Omissions;
+import dev.lattice.docx.Template;
+import dev.lattice.docx.model.RunFormat.Effect;
+import dev.lattice.docx.xml.Element;
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.ot.SuggestionMark;
+import dev.lattice.ot.SuggestionMark.Kind;
+import dev.lattice.ot.SuggestionTracker;
+import dev.lattice.protocol.content.Line;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the suggestions that turn a sent version into the draft that came back. Accepting all of them gives the draft's text with
+ * its tracked changes accepted, and rejecting them gives the sent version. See journal/suggestions.md.
+ */
+public final class DraftComparison {
+    /** The author of each difference that the file does not track. */
+    public static final String UNTRACKED_AUTHOR = SuggestionMark.WORD_AUTHOR_PREFIX + "Untracked change";
+
+    private static final List<String> TEXT_KEYS =
+            List.of("bold", "italic", "underline", "strike", "script", "highlight", "caps", "link");
+    private static final List<String> LINE_KEYS = List.of("block", "indent", "align");
+    private static final Map<String, Effect> IMPLIED_EFFECTS =
+            Map.of("bold", Effect.BOLD, "italic", Effect.ITALIC, "underline", Effect.UNDERLINE);
+
+    /**
+     * @param idPrefix starts each new ID, and has up to 16 characters
+     * @param authorNames the display names of the users who have suggestions in the sent version
+     * @param selectAuthor returns the author of the suggestion for a change by an author of the file
+     */
+    public record Options(String idPrefix, Map<String, String> authorNames, UnaryOperator<String> selectAuthor) {}
+
+    /** @param edit applies to the sent version */
+    public record Result(Delta edit, int trackedCount, int untrackedCount) {}
+
+    private final Draft sent;
+    private final Draft returned;
+    private final Options options;
+    private final Omissions omissions;
+    private final Alignment alignment;
+
+    /** By the sent index that they precede, and by the sent index that they retain or delete. */
+    private final TreeMap<Integer, DeltaBuilder> inserts = new TreeMap<>();
+
+    private final @Nullable Component[] changes;
+
+    /** By the file's author, the suggestions that the next change continues. */
+    private final Map<String, SuggestionTracker> openTrackers = new HashMap<>();
+
+    private final List<Runnable> noteChanges = new ArrayList<>();
+    private int trackedCount;
+    private int untrackedCount;
+
+    private DraftComparison(
+            Delta sentContent, Delta returnedContent, Options options, MemoryMeter meter, Omissions omissions) {
+        sent = new Draft(sentContent, meter);
+        returned = new Draft(returnedContent, meter);
+        this.options = options;
+        this.omissions = omissions;
+        alignment = new Alignment(sent, returned, options.authorNames, options.idPrefix, meter);
+        changes = new Component[sent.text.length()];
+    }
+
+    /** @param omissions gets the differences that are no suggestions */
+    public static Result compareDrafts(
+            Delta sentContent, Delta returnedContent, Options options, MemoryMeter meter, Omissions omissions) {
+        var comparison = new DraftComparison(sentContent, returnedContent, options, meter, omissions);
+        comparison.compareStory(Draft.BODY, Draft.BODY);
+        comparison.noteChanges.forEach(Runnable::run);
+        if (!readHeaderTexts(comparison.sent, meter).equals(readHeaderTexts(comparison.returned, meter))) {
+            omissions.addOmission(Omission.CHANGED_HEADERS);
+        }
+        return new Result(comparison.buildEdit(), comparison.trackedCount, comparison.untrackedCount);
+    }
+
+    private void compareStory(String sentId, String returnedId) {
+        int[] sentStory = sent.getStory(sentId);
+        int position = 0;
+        List<Integer> unmatched = new ArrayList<>();
+        for (int index : returned.getStory(returnedId)) {
+            int sentIndex = alignment.sentIndexes[index];
+            if (sentIndex == NO_MATCH) {
+                unmatched.add(index);
+                continue;
+            }
+            while (sentStory[position] < sentIndex) {
+                deleteCharacter(sentStory[position++], UNTRACKED_AUTHOR);
+            }
+            position++;
+            // As in the editor, a replacement follows the deleted text.
+            unmatched.forEach(inserted -> insertCharacter(inserted, sentIndex, null));
+            unmatched.clear();
+            compareCharacter(index, sentIndex, position == sentStory.length);
+        }
+    }
+
+    private void compareCharacter(int index, int sentIndex, boolean endsStory) {
+        SuggestionMark deletion = SuggestionMark.findMark(returned.attributes[index], Kind.DELETION);
+        if (deletion != null && !endsStory) {
+            deleteCharacter(sentIndex, deletion.author());
+            return;
+        }
+        if (!compareFormats(index, sentIndex)) {
+            openTrackers.clear();
+        }
+        String noteId = Alignment.getNoteId(returned.attributes[index]);
+        if (!noteId.isEmpty()
+                && returned.attributes[returned.findNewlineIndex(index)]
+                        .getString("note")
+                        .isEmpty()) {
+            noteChanges.add(() -> compareStory(Alignment.getNoteId(sent.attributes[sentIndex]), noteId));
+        }
+    }
+
+    /** Returns whether the formats differ. */
+    private boolean compareFormats(int index, int sentIndex) {
+        Attributes current = sent.attributes[sentIndex];
+        Attributes expected = returned.attributes[index];
+        Attributes result = current;
+        for (String key : returned.isNewline(index) ? LINE_KEYS : TEXT_KEYS) {
+            if (Objects.equals(current.getValue(key), expected.getValue(key))
+                    || isEquivalent(key, index, current, expected)) {
+                continue;
+            }
+            SuggestionMark mark = SuggestionMark.findMark(expected, Kind.FORMAT);
+            Attributes change = Attributes.of(key, expected.getValue(key));
+            if (key.equals("block")) {
+                Attributes translated = alignment.translateAttributes(expected);
+                change = change.with("list", translated.getValue("list")).with("style", translated.getValue("style"));
+            }
+            SuggestionTracker tracker =
+                    selectTracker(mark != null && mark.changes().containsKey(key) ? mark.author() : UNTRACKED_AUTHOR);
+            result = result.applyChange(tracker.trackFormat(result, change));
+            omissions.addOmissions(
+                    Omission.CHANGED_SUGGESTIONS, Objects.equals(result.getValue(key), expected.getValue(key)) ? 0 : 1);
+        }
+        if (!result.equals(current)) {
+            changes[sentIndex] = Component.retain(1, current.computeChange(result));
+        }
+        return changes[sentIndex] != null;
+    }
+
+    /** Whether a numbered line is a heading depends on its text, and a program may drop a format that a style repeats. */
+    private boolean isEquivalent(String key, int index, Attributes current, Attributes expected) {
+        if (key.equals("block")) {
+            return current.hasValue("list")
+                    && expected.hasValue("list")
+                    && !List.of(current.getString(key), expected.getString(key)).contains("bullet");
+        }
+        Effect effect = IMPLIED_EFFECTS.get(key);
+        return effect != null
+                && effect.isImplied(
+                        returned.attributes[returned.findNewlineIndex(index)].getString("block"),
+                        expected.hasValue("link"));
+    }
+
+    private void deleteCharacter(int sentIndex, String author) {
+        if (SuggestionMark.isDeleted(sent.attributes[sentIndex])) {
+            return;
+        }
+        SuggestionTracker tracker = selectTracker(author);
+        changes[sentIndex] = tracker.trackDelete(createRun(sent, sentIndex));
+        String noteId = Alignment.getNoteId(sent.attributes[sentIndex]);
+        int[] note = noteId.isEmpty() ? new int[0] : sent.getStory(noteId);
+        // A note keeps its last newline, as in the editor.
+        for (int position = 0; position < note.length - 1; position++) {
+            changes[note[position]] = tracker.trackDelete(createRun(sent, note[position]));
+        }
+    }
+
+    /** @param noteTracker the suggestion of the new note that has the character, or null */
+    private void insertCharacter(int index, int sentIndex, @Nullable SuggestionTracker noteTracker) {
+        Attributes source = returned.attributes[index];
+        if (SuggestionMark.isDeleted(source)) {
+            return;
+        }
+        SuggestionMark mark = SuggestionMark.findMark(source, Kind.INSERTION);
+        SuggestionTracker tracker =
+                noteTracker != null ? noteTracker : selectTracker(mark == null ? UNTRACKED_AUTHOR : mark.author());
+        Attributes attributes = alignment.translateAttributes(source);
+        String text = createRun(returned, index).text();
+        if (source.hasValue("ref")) {
+            Optional<String> bookmark = alignment.findSentBookmark(source);
+            if (bookmark.isEmpty()) {
+                text = returned.layout.getObjectText(
+                        source, new Line(returned.findLineIndex(index), List.of(), Attributes.NONE, null));
+                omissions.addOmission(Omission.REFERENCES);
+            }
+            attributes = bookmark.isEmpty()
+                    ? attributes.without("ref").without("refForm").without("refNumeric")
+                    : attributes.with("ref", bookmark.get());
+        }
+        inserts.computeIfAbsent(sentIndex, key -> Delta.builder()).insert(text, tracker.trackInsert(attributes));
+        if (noteTracker == null && !Alignment.getNoteId(source).isEmpty()) {
+            noteChanges.add(() -> insertNote(Alignment.getNoteId(source), tracker));
+        }
+    }
+
+    /** Adds the body before the last line, which becomes an empty one that belongs to no note unless it is that already. */
+    private void insertNote(String noteId, SuggestionTracker tracker) {
+        int lastIndex = sent.text.length() - 1;
+        Attributes last = sent.attributes[lastIndex];
+        boolean endsInHiddenLine = last.hasValue("note")
+                && (lastIndex == 0 || sent.isNewline(lastIndex - 1))
+                && sent.layout.findNote(last.getString("note")).isEmpty();
+        Component change = changes[lastIndex];
+        if (!endsInHiddenLine && (change == null || !change.attributes().hasValue("note"))) {
+            Attributes line = SuggestionMark.removeMarks(change == null ? last : last.applyChange(change.attributes()));
+            inserts.computeIfAbsent(lastIndex, key -> Delta.builder()).insert("\n", tracker.trackInsert(line));
+            changes[lastIndex] = Component.retain(
+                    1, tracker.trackFormat(last, last.computeChange(Attributes.of("note", options.idPrefix))));
+        }
+        Arrays.stream(returned.getStory(noteId)).forEach(index -> insertCharacter(index, lastIndex, tracker));
+    }
+
+    private SuggestionTracker selectTracker(String fileAuthor) {
+        return openTrackers.computeIfAbsent(fileAuthor, author -> {
+            untrackedCount += author.equals(UNTRACKED_AUTHOR) ? 1 : 0;
+            trackedCount += author.equals(UNTRACKED_AUTHOR) ? 0 : 1;
+            return new SuggestionTracker(
+                    options.idPrefix + (trackedCount + untrackedCount), options.selectAuthor.apply(author));
+        });
+    }
+
+    private static Component createRun(Draft draft, int index) {
+        return Component.insert(draft.text.substring(index, index + 1), draft.attributes[index]);
+    }
+
+    private Delta buildEdit() {
+        DeltaBuilder edit = Delta.builder();
+        for (int index = 0; index < changes.length; index++) {
+            if (!inserts.isEmpty() && inserts.firstKey() == index) {
+                Objects.requireNonNull(inserts.pollFirstEntry())
+                        .getValue()
+                        .build()
+                        .getComponents()
+                        .forEach(edit::append);
+            }
+            Component change = changes[index];
+            edit.append(change == null ? Component.retain(1, Attributes.NONE) : change);
+        }
+        return edit.build();
+    }
+
+    /** Returns the letters of each header and footer. Digits are left out, because programs update page numbers. */
+    private static Set<String> readHeaderTexts(Draft draft, MemoryMeter meter) {
+        return Template.parseValue(draft.attributes[draft.text.length() - 1].getString("template"), meter)
+                .getHeadersAndFooters()
+                .stream()
+                .map(part -> readText(part).replaceAll("\\P{L}", ""))
+                .filter(text -> !text.isEmpty())
+                .collect(Collectors.toSet());
+    }
+
+    private static String readText(Element element) {
+        return element.name().equals("t")
+                ? element.text()
+                : element.children().stream().map(DraftComparison::readText).collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,91 @@
+package dev.lattice.gateway.http;
+
+import dev.lattice.docx.DocxFormat;
+import dev.lattice.docx.DocxImport;
+import dev.lattice.docx.MemoryMeter;
+import dev.lattice.docx.Omissions;
+import dev.lattice.docx.compare.DraftComparison;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.Sha256;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Compares a Word file with the version that was sent, and submits the differences as suggestions. See docs/negotiation.md. */
+final class ReturnedDraftRoutes {
+    static final List<ApiRoute> ROUTES = List.of(new ApiRoute(
+                    "POST",
+                    "/v1/documents/{id}/suggestions",
+                    Role.SUGGESTER,
+                    DocumentRoutes.MAX_CREATE_BODY_BYTES,
+                    ReturnedDraftRoutes::importDraft)
+            .withQueryParameters("seq"));
+
+    /** @param request identifies the comparison, so that a repetition applies once */
+    private record Comparison(byte[] request, DraftComparison.Result result, Omissions omissions) {}
+
+    private ReturnedDraftRoutes() {}
+
+    private static CompletableFuture<ApiResponse> importDraft(ApiCall call) {
+        long sentSeq = call.findQueryNumber("seq", 1)
+                .orElseThrow(() -> Json.createMalformed("Parameter seq, the version that was sent, is missing"));
+        if (!call.hasMediaType(DocxFormat.MEDIA_TYPE)) {
+            throw Json.createMalformed("The Content-Type must be " + DocxFormat.MEDIA_TYPE);
+        }
+        boolean isSuggester = call.isSuggester();
+        return readSentVersion(call, sentSeq)
+                .thenCompose(sent -> SuggestionRoutes.readAuthorNames(call, sent.chunks())
+                        .thenCompose(names -> call.parseBodyMetered((body, meter) -> DocxRoutes.runMetered(
+                                body, meter, memory -> compareFile(call, isSuggester, sent, names, body, memory)))))
+                .thenCompose(comparison -> SuggestionRoutes.submitDerivedEdit(
+                                call, comparison.request, sentSeq, comparison.result.edit())
+                        .thenApply(committed -> ApiResponse.createJson(200, json -> {
+                            json.writeNumberField("seq", committed.seq());
+                            json.writeNumberField("trackedCount", comparison.result.trackedCount());
+                            json.writeNumberField("untrackedCount", comparison.result.untrackedCount());
+                            DocxRoutes.writeOmissions(json, comparison.omissions.getCounts());
+                        })));
+    }
+
+    /** The suggestions would confirm a guess of an earlier version's text. */
+    private static CompletableFuture<DocumentResponse.Content> readSentVersion(ApiCall call, long sentSeq) {
+        return HistoryRoutes.readVersion(call, 0)
+                .thenCompose(current -> current.seq() == sentSeq
+                        ? CompletableFuture.completedFuture(current)
+                        : HistoryRoutes.readSelectedVersion(call));
+    }
+
+    private static Comparison compareFile(
+            ApiCall call,
+            boolean isSuggester,
+            DocumentResponse.Content sent,
+            Map<String, String> names,
+            ByteChunks body,
+            MemoryMeter meter) {
+        DocxImport file = DocxImport.convertFile(body.joinChunks(), meter);
+        byte[] content = file.content().joinChunks();
+        String user = call.getGrant().user();
+        byte[] request = new ByteWriter()
+                .writeVarint(sent.seq())
+                .writeBytes(Sha256.createDigest().digest(content))
+                .toByteArray();
+        var omissions = new Omissions();
+        file.listOmissionsWithout(file.threads())
+                .forEach((omission, count) -> omissions.addOmissions(omission, omission.hidesChanges() ? count : 0));
+        var options = new DraftComparison.Options(
+                SuggestionRoutes.deriveSuggestionId(request), names, author -> isSuggester ? user : author);
+        return new Comparison(
+                request,
+                DraftComparison.compareDrafts(
+                        DeltaCodec.decode(sent.chunks().joinChunks()),
+                        DeltaCodec.decode(content),
+                        options,
+                        meter,
+                        omissions),
+                omissions);
+    }
+}

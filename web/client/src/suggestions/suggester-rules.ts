@@ -1,0 +1,60 @@
+// What the role "suggester" permits. The owner enforces the same, in SuggesterRules.java.
+import { Delta, type Attributes } from "../delta/delta.js";
+import { type Edit, getOpLength, type RangeReader } from "../delta/edit.js";
+import {
+  applyChange,
+  isFormatKey,
+  isInsertedBy,
+  listSuggestionMarks,
+  removeMark,
+  revertFormats,
+  type SuggestionMark,
+} from "./marks.js";
+
+/** Returns whether rejecting the suggestions of `user` gives the same content after `edit` as before it. */
+export function isSuggesterEdit(edit: Edit, readBase: RangeReader, user: string): boolean {
+  let index = edit.index;
+  return edit.ops.every((op) => {
+    if (op.insert !== undefined) return isOwnInsert(op.attributes, user);
+    const start = index;
+    index += getOpLength(op);
+    if (op.delete !== undefined) return readBase(start, index).every((run) => isInsertedBy(run.attributes, user));
+    const change = op.attributes;
+    return !change || readBase(start, index).every(({ attributes = {} }) => isOwnFormat(attributes, change, user));
+  });
+}
+
+function isOwnInsert(attributes: Attributes | undefined, user: string): boolean {
+  return (
+    isInsertedBy(attributes, user) &&
+    attributes?.template === undefined &&
+    listSuggestionMarks(attributes).every(({ kind, author }) => kind !== "format" && author === user)
+  );
+}
+
+export function isOwnFormat(before: Attributes, change: Attributes, user: string): boolean {
+  const after = applyChange(before, change);
+  const [oldMarks, newMarks] = [listSuggestionMarks(before), listSuggestionMarks(after)];
+  const isOwnText = isInsertedBy(before, user);
+  const changedMarks = listSuggestionMarks(Delta.AttributeMap.diff(before, after));
+  if (changedMarks.some((mark) => mark.kind === "format" && (isOwnText || sharesAddedKey(mark, oldMarks, newMarks))))
+    return false;
+  const difference = Delta.AttributeMap.diff(rejectMarks(before, oldMarks, user), rejectMarks(after, newMarks, user));
+  return difference === undefined || (isOwnText && Object.keys(difference).every(isFormatKey));
+}
+
+/** With two marks for one key, the result of rejecting both would depend on their order. */
+function sharesAddedKey(mark: SuggestionMark, oldMarks: SuggestionMark[], newMarks: SuggestionMark[]): boolean {
+  return [...mark.changes.keys()].some(
+    (key) =>
+      !oldMarks.some(({ id, changes }) => id === mark.id && changes.has(key)) &&
+      newMarks.filter(({ changes }) => changes.has(key)).length > 1,
+  );
+}
+
+/** Rejects the deletions and formats that `user` has suggested. */
+function rejectMarks(attributes: Attributes, marks: readonly SuggestionMark[], user: string): Attributes {
+  return marks
+    .filter(({ kind, author }) => kind !== "insertion" && author === user)
+    .reduce((result, mark) => removeMark(revertFormats(result, mark), mark), attributes);
+}

@@ -1,0 +1,164 @@
+import { expect, it } from "vitest";
+import { Delta } from "../../../src/delta/delta.js";
+import type { LatticeDocument } from "../../../src/types.js";
+import { parseEdit } from "../../support/conflict-pairs.js";
+import { RandomEdits } from "../../support/random-edits.js";
+import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
+
+useSimulator();
+
+const CONTRACT = "Pay 250 for 24 months.\nThe seller is liable.\n";
+
+/** The simulated gateways give such a user the role "suggester". */
+function openAsSuggester({ cluster }: Scenario, name = "sam"): Promise<LatticeDocument> {
+  return cluster.waitFor(cluster.openDocument(`suggester-${name}`));
+}
+
+function suggest(document: LatticeDocument, change: string): Promise<number> {
+  return document.suggest(parseEdit(document.getText(), change), { undo: "step" });
+}
+
+function describeSuggestions(document: LatticeDocument): string[] {
+  return document.getSuggestions().map(({ deletedText, insertedText }) => `${deletedText}|${insertedText}`);
+}
+
+it("lets a suggester change only its own suggestions", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  const sam = await openAsSuggester(scenario);
+  void suggest(scenario.alice, "[24|12]");
+  void suggest(sam, "[250|300]");
+  await scenario.settle();
+  const aliceIds = sam
+    .getSuggestions()
+    .slice(1)
+    .map(({ id }) => id);
+
+  await expect(sam.submit(new Delta().insert("x"))).rejects.toMatchObject({ code: "forbidden" });
+  expect(() => sam.acceptSuggestions()).toThrow(/suggester/);
+  expect(() => sam.rejectSuggestions(aliceIds)).toThrow(/suggester/);
+  sam.rejectSuggestions();
+  await scenario.settle();
+
+  expect(describeSuggestions(scenario.carol)).toEqual(["24|12"]);
+});
+
+it("keeps a suggester's offline work when a suggestion that it has changed is accepted meanwhile", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  const sam = await openAsSuggester(scenario);
+  void suggest(sam, "is [|not ]liable");
+  await scenario.settle();
+
+  sam.disconnect();
+  const saves = Promise.all([suggest(sam, "[not |]"), suggest(sam, "[250|300]")]);
+  scenario.alice.acceptSuggestions();
+  await scenario.settle();
+  sam.reconnect();
+  await scenario.cluster.waitFor(saves);
+  await scenario.settle();
+
+  expect(describeSuggestions(scenario.carol)).toEqual(["250|300", "not |"]);
+  expect(sam.getContents()).toEqual(scenario.carol.getContents());
+  expect(sam.getRejections()).toEqual([]);
+});
+
+it("turns a suggester's undo of accepted text into a suggested deletion", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  const sam = await openAsSuggester(scenario);
+  void suggest(sam, "is [|not ]liable");
+  await scenario.settle();
+  scenario.alice.acceptSuggestions();
+  await scenario.settle();
+
+  sam.undo();
+  await scenario.settle();
+
+  expect(describeSuggestions(scenario.carol)).toEqual(["not |"]);
+});
+
+it("opens a suggestion again when its acceptance is undone", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  void suggest(scenario.bob, "[250|300]");
+  await scenario.settle();
+  const suggestions = scenario.carol.getSuggestions();
+
+  scenario.alice.acceptSuggestions();
+  await scenario.runSteps([], "alice undo");
+
+  expect(scenario.carol.getSuggestions()).toEqual(suggestions);
+  expect((await scenario.readOutcome()).marks).toEqual([]);
+});
+
+it("marks a replacement that is accepted and rejected at once", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  void suggest(scenario.carol, "[250|300]");
+  await scenario.settle();
+
+  scenario.alice.acceptSuggestions();
+  scenario.bob.rejectSuggestions();
+
+  expect((await scenario.readOutcome()).marks).toHaveLength(1);
+});
+
+it("does not mark a suggestion that two users accept at once", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  void suggest(scenario.carol, "[250|300]");
+  await scenario.settle();
+
+  scenario.alice.acceptSuggestions();
+  scenario.bob.acceptSuggestions();
+
+  expect(await scenario.readOutcome()).toEqual({ text: CONTRACT.replace("250", "300"), marks: [] });
+});
+
+it("keeps the mark of two concurrent replacements when both are accepted", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  const sam = await openAsSuggester(scenario);
+  sam.disconnect();
+  void suggest(sam, "[250|300]");
+  void suggest(scenario.bob, "[250|500]");
+  await scenario.settle();
+  sam.reconnect();
+  await scenario.settle();
+
+  scenario.alice.acceptSuggestions();
+
+  expect((await scenario.readOutcome()).marks).toEqual(["500300"]);
+});
+
+it.for(Array.from({ length: 12 }, (_, seed) => seed))(
+  "loses and applies nothing in the random schedule %i",
+  async (seed) => {
+    const scenario = await Scenario.open(CONTRACT);
+    const random = new RandomEdits(seed);
+    const suggesters = [await openAsSuggester(scenario), await openAsSuggester(scenario, "sue")];
+    for (const document of suggesters) document.enableLineFormatRepair();
+    const accepts = seed % 2 === 1;
+    const saves: Promise<number>[] = [];
+
+    for (let step = 0; step < 80; step++) {
+      const document = random.drawItem(suggesters);
+      const choice = random.drawInteger(16);
+      if (choice < 9) saves.push(document.suggest(random.drawEdit(document.getText())));
+      else if (choice < 13) document[random.drawItem(["undo", "redo", "disconnect", "reconnect"] as const)]();
+      else if (choice < 15) {
+        const ids = scenario.alice.getSuggestions().flatMap(({ id }) => (random.drawInteger(2) === 0 ? id : []));
+        if (accepts) scenario.alice.acceptSuggestions(ids);
+        else scenario.alice.rejectSuggestions(ids);
+      }
+      if (step === 40 && seed % 3 === 0) scenario.cluster.killOwner();
+      await scenario.cluster.advanceTime(random.drawInteger(200));
+    }
+    for (const document of suggesters) document.reconnect();
+    await scenario.cluster.waitFor(Promise.all(saves));
+    await scenario.runSteps([], [], [], []);
+    scenario.alice.rejectSuggestions();
+    await scenario.settle();
+
+    for (const document of suggesters) {
+      expect([document.status, document.getRejections()]).toEqual(["saved", []]);
+      expect(document.getContents()).toEqual(scenario.carol.getContents());
+    }
+    expect(scenario.carol.getSuggestions()).toEqual([]);
+    if (!accepts) expect(scenario.carol.getContents()).toEqual(new Delta().insert(CONTRACT));
+  },
+);

@@ -1,0 +1,103 @@
+import { expect, it } from "vitest";
+import { Delta } from "../../src/delta/delta.js";
+import { Edit } from "../../src/delta/edit.js";
+import { Layout } from "../../src/layout/layout.js";
+import { splitLines } from "../../src/layout/lines.js";
+import { listSuggestions } from "../../src/suggestions/listing.js";
+import { type Decision, resolveSuggestions } from "../../src/suggestions/resolution.js";
+import { isSuggesterEdit } from "../../src/suggestions/suggester-rules.js";
+import { trackEdit } from "../../src/suggestions/tracking.js";
+import { RandomEdits } from "../support/random-edits.js";
+
+const TABLE = ["t/0/0", "t/0/1", "t/1/0", "t/1/1"].reduce(
+  (table, cell) => table.insert("c").insert("\n", { cell }),
+  new Delta(),
+);
+
+const getText = ({ ops }: Delta) => ops.map(({ insert }) => insert as string).join("");
+const createReader = (content: Delta) => (start: number, end: number) => content.slice(start, end).ops;
+const track = (content: Delta, edit: Delta, author: string, id?: string) =>
+  trackEdit(edit, createReader(content), author, id);
+const isPermitted = (content: Delta, edit: Delta) =>
+  isSuggesterEdit(Edit.fromOps(edit.ops), createReader(content), "sam");
+const resolveOwn = (content: Delta, decision: Decision) =>
+  resolveSuggestions(content.ops, decision, ({ author }) => author === "sam");
+
+/** Returns a content with suggestions of two authors, and a plain edit of it. */
+function drawCase(seed: number): { content: Delta; edit: Delta } {
+  const random = new RandomEdits(seed);
+  let content = new Delta()
+    .insert("Pay 250\n")
+    .concat(seed % 3 === 0 ? TABLE : new Delta())
+    .insert("now.\n");
+  if (seed % 6 === 0) {
+    const row = new Delta().retain(8).insert("\n", { cell: "t/2/0" }).insert("\n", { cell: "t/2/1" });
+    content = content.compose(track(content, row, "sam", "row").edit);
+  }
+  for (let index = 0; index < seed % 5; index++) {
+    const author = random.drawItem(["ann", "sam"]);
+    content = content.compose(track(content, random.drawEdit(getText(content)), author, `s${index}`).edit);
+  }
+  return { content, edit: random.drawEdit(getText(content)) };
+}
+
+it("tracks an edit so that the rules permit it, and withdrawing leaves the other suggestions", () => {
+  for (let seed = 0; seed < 2000; seed++) {
+    const { content, edit } = drawCase(seed);
+
+    const tracked = track(content, edit, "sam");
+
+    const result = content.compose(tracked.edit);
+    expect(isPermitted(content, tracked.edit), `seed=${seed}`).toBe(true);
+    expect(content.compose(edit).compose(tracked.correction), `seed=${seed}`).toEqual(result);
+    expect(result.compose(resolveOwn(result, "withdraw"))).toEqual(content.compose(resolveOwn(content, "withdraw")));
+    expect(track(content, tracked.edit, "sam").correction.ops, `seed=${seed}`).toEqual([]);
+  }
+});
+
+it("makes one suggestion of adjacent keys, with the deleted text first", () => {
+  const edits = [
+    new Delta().retain(4).insert("3").delete(3),
+    new Delta().retain(8).insert("0"),
+    new Delta().retain(3).delete(1),
+  ];
+
+  const content = edits.reduce(
+    (base, edit) => base.compose(track(base, edit, "sam").edit),
+    new Delta().insert("Pay 250\n"),
+  );
+
+  expect(getText(content)).toBe("Pay 25030\n");
+  expect(listSuggestions(content.ops)).toMatchObject([
+    { author: "sam", start: 3, end: 9, deletedText: " 250", insertedText: "30" },
+  ]);
+});
+
+it("numbers the clauses after a suggested deletion as if it were accepted", () => {
+  const content = new Delta()
+    .insert("\n", { block: "ordered" })
+    .insert("\n", { block: "ordered", "del:a": "sam" })
+    .insert("\n", { block: "ordered" });
+
+  expect(new Layout(splitLines(content.ops)).labels.map((label) => label?.text)).toEqual(["1", "2", "2"]);
+});
+
+it("has the cases that the Java implementation also passes", async () => {
+  const cases = Array.from({ length: 150 }, (_, seed) => {
+    const { content, edit } = drawCase(seed);
+    const tracked = track(content, edit, "sam", "new").edit;
+    const result = content.compose(tracked);
+    return JSON.stringify({
+      content: content.ops,
+      edit: edit.ops,
+      isPermitted: isPermitted(content, edit),
+      tracked: tracked.ops,
+      suggestions: listSuggestions(result.ops),
+      accept: resolveOwn(result, "accept").ops,
+      reject: resolveOwn(result, "reject").ops,
+      withdraw: resolveOwn(result, "withdraw").ops,
+    });
+  });
+
+  await expect(`[\n${cases.join(",\n")}\n]\n`).toMatchFileSnapshot("../../../../test-vectors/suggestions.json");
+});
