@@ -33,3 +33,8 @@ A relay without a log misses 200 ms on these machines, so they cannot show the t
 - **Collections paused a sequencer for 110 ms every 3 s,** because 20 to 35 MB/s survived them. Generational ZGC on five sequencers had pauses under 1 ms, but took 0.3 to 0.5 cores instead of 0.1. Those machines were the least idle, and the one that fell silent was among them. G1 stays.
 
 Storing the 402,000 contracts took 427 s, with the sequencers a quarter busy. The archive was 1.1 s behind at its end.
+
+## Second cluster
+
+The question: with the fixes for those findings, does the peak stay near the floor on such machines, and do two sites carry it alone? One machine can show neither.
+The sequencers get 4 cores each, and the gateways are 37, which is again 150 cores.
