@@ -116,7 +116,7 @@ public final class SequencerCommand implements Callable<Integer> {
                 disk.crashMarker,
                 loop.createExecutor("journal", 1),
                 loop.createExecutor("apply", 1),
-                loop.createExecutor("read", TaskClass.READ_THREAD_COUNT, Thread.MIN_PRIORITY),
+                loop.createExecutor("read", TaskClass.READ_THREAD_COUNT),
                 process.getMetrics());
         SequencerNode node = loop.callAndWait(() -> new SequencerNode(
                 environment,

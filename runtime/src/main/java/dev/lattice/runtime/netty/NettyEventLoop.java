@@ -52,11 +52,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     /** {@code threadPriority} takes effect only with the JVM options of {@code conf/sequencer-dedicated.jvm}. */
-    public BackgroundExecutor createExecutor(String threadName, int threadCount, int threadPriority) {
+    private BackgroundExecutor createExecutor(String threadName, int threadCount, int threadPriority) {
         ExecutorService threadPool =
                 Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(threadName, true, threadPriority));
         threadPools.add(threadPool);
         return new BackgroundExecutor() {
+            @Override
+            public BackgroundExecutor createLowPriorityExecutor() {
+                return createExecutor(threadName + "-low", threadCount, Thread.MIN_PRIORITY);
+            }
+
             @Override
             public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
                 if (threadPool.isShutdown()) {

@@ -7,6 +7,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.budget.TaskQueue;
@@ -57,8 +58,10 @@ public final class ServedShards {
         this.config = config;
         this.settings = settings;
         this.shards = new ServedShard[config.shardCount()];
+        BackgroundExecutor lowPriorityExecutor = environment.readExecutor().createLowPriorityExecutor();
         for (TaskClass taskClass : TaskClass.values()) {
-            taskQueues.put(taskClass, new TaskQueue(loop, environment.readExecutor(), taskClass.createPermits()));
+            BackgroundExecutor executor = taskClass.isAwaited() ? environment.readExecutor() : lowPriorityExecutor;
+            taskQueues.put(taskClass, new TaskQueue(loop, executor, taskClass.createPermits()));
         }
         budget = new MemoryBudget(settings.getBudgetBytes());
         Gauge.builder("lattice.sequencer.budget.bytes", budget, MemoryBudget::getUsedBytes)

@@ -25,8 +25,7 @@ public enum TaskClass {
     HISTORY(3, 1);
 
     /** The size of the read executor at which the slow classes together leave one thread for {@link #LOOKUP}. */
-    public static final int READ_THREAD_COUNT = CONFLICT_CHECK.maxRunningCount
-            + CONFLICT_QUERY.maxRunningCount
+    public static final int READ_THREAD_COUNT = CONFLICT_QUERY.maxRunningCount
             + COSTLY_CHECK.maxRunningCount
             + SEQUENCING.maxRunningCount
             + CONTENT.maxRunningCount
@@ -51,6 +50,11 @@ public enum TaskClass {
 
     boolean isConflictWork() {
         return this == CONFLICT_CHECK || this == CONFLICT_QUERY || this == COSTLY_CHECK;
+    }
+
+    /** Returns whether a user may be waiting for such a task. The others run at a low priority. */
+    boolean isAwaited() {
+        return this != CONFLICT_CHECK && this != IDLE_LOOKUP;
     }
 
     FairQueue createPermits() {
