@@ -43,7 +43,8 @@ record Change(int index, int baseLength, int resultIndex, int insertOffset, int 
             resultIndex += insertLength;
             insertOffset += insertLength;
         }
-        return changes;
+        // A window keeps this list, and one of a single change then has no array.
+        return changes.size() == 1 ? List.of(changes.get(0)) : changes;
     }
 
     /** Returns those of {@code changes} whose result is within {@code distance} of {@code resultIndex}. */

@@ -14,6 +14,7 @@ final class Edit {
 
     final long seq;
     final Client client;
+    final long clientSeq;
     final long timeMillis;
     final Delta delta;
     final List<Change> changes;
@@ -107,6 +108,7 @@ final class Edit {
 
     Edit(LoggedEdit logged, Client client, long foreignSeq) {
         seq = logged.seq();
+        clientSeq = logged.clientSeq();
         timeMillis = logged.timeMillis();
         delta = logged.delta();
         changes = Change.listChanges(delta);
@@ -126,7 +128,7 @@ final class Edit {
     }
 
     void setHunks(List<Hunk> newHunks) {
-        hunks = newHunks;
+        hunks = List.copyOf(newHunks);
         hunkReader = null;
     }
 

@@ -154,6 +154,7 @@ final class HunkReader {
         for (DeclaredHunk declared : replacements) {
             Hunk hunk = declared.hunk;
             hunk.ends = hunk.ends.concat(declared.loggedEnds.build().subtract(hunk.ends));
+            hunk.loggedChanges = List.copyOf(hunk.loggedChanges);
             hunk.newlines = declared.newlines.build();
             addNeighbors(hunk, declared.loggedNeighbors.build().subtract(hunk.neighbors), false);
         }

@@ -53,6 +53,7 @@ final class Touches {
      */
     private record Touch(
             Hunk hunk,
+            Client client,
             long seq,
             boolean isEnd,
             @Nullable Touch older,
@@ -77,10 +78,16 @@ final class Touches {
     }
 
     private void addTouches(Hunk hunk, IdList ids, boolean isEnd) {
+        Client client = hunk.getEdit().client;
+        Touch[] last = {null};
         newestTouches.updateRuns(ids, (startId, endId, older) -> {
-            boolean isOwn = older != null && older.hunk.getEdit().client == hunk.getEdit().client;
-            touchCount++;
-            return new Touch(hunk, window.getHeadSeq(), isEnd, older, older != null && isOwn ? older.foreign : older);
+            // The characters of a word mostly have the same older touch, and then share the new one.
+            if (last[0] == null || last[0].older != older) {
+                touchCount++;
+                Touch foreign = older != null && older.client == client ? older.foreign : older;
+                last[0] = new Touch(hunk, client, window.getHeadSeq(), isEnd, older, foreign);
+            }
+            return last[0];
         });
     }
 
@@ -94,9 +101,10 @@ final class Touches {
         long seenSeq = action.edit().isRepair() ? 0 : action.seenSeq();
         newestTouches.visitRuns(touched, (startId, endId, newest) -> {
             int count = 0;
+            IdList ids = newest == null ? IdList.EMPTY : IdList.fromRun(startId, (int) (endId - startId));
             for (Touch touch = newest; touch != null && touch.seq > seenSeq; ) {
                 Hunk rival = touch.hunk;
-                if (rival.getEdit().client == action.edit().client) {
+                if (touch.client == action.edit().client) {
                     touch = touch.foreign;
                     continue;
                 }
@@ -105,7 +113,7 @@ final class Touches {
                     if (unseenDeletions.size() < MAX_RIVAL_COUNT && isUnseenDeletion(rival, action)) {
                         unseenDeletions.add(rival);
                     }
-                    IdList shared = selectShared(action, touch, IdList.fromRun(startId, (int) (endId - startId)));
+                    IdList shared = selectShared(action, touch, ids);
                     if (!shared.isEmpty()) {
                         sharedByRival
                                 .computeIfAbsent(rival, key -> new IdList.Builder())
@@ -139,7 +147,7 @@ final class Touches {
             Touch touch = newest;
             for (int count = 0; touch != null && touch.seq > seenSeq && count < MAX_RIVAL_COUNT; count++) {
                 Hunk rival = touch.hunk;
-                boolean isOwn = rival.getEdit().client == hunk.getEdit().client;
+                boolean isOwn = touch.client == hunk.getEdit().client;
                 Hunk format = hidesCell ? hunk : rival;
                 IdList newline = (hidesCell ? rival : hunk).followingNewline;
                 if (!isOwn

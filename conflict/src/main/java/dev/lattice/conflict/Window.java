@@ -20,13 +20,11 @@ final class Window {
     /** Older entries keep one version in {@link #VERSION_INTERVAL}, which halves the memory of a keystroke. */
     private static final int DENSE_VERSION_COUNT = 4096;
 
-    private static final int VERSION_INTERVAL = 16;
+    private static final int VERSION_INTERVAL = 64;
 
     private static final int CHUNK_LENGTH = 512;
 
     private static final long MAX_ENTRY_WORK_UNITS = 30_000_000;
-
-    private record EditId(Client client, long clientSeq) {}
 
     final long baseSeq;
     final Document content;
@@ -44,15 +42,17 @@ final class Window {
     /** The first inserted character of each edit, so that reading typed text causes no cache misses. */
     private final StringBuilder firstCharacters = new StringBuilder();
 
-    private final Map<EditId, Edit> editsById = new HashMap<>();
-    private final Map<Client, Client> clients = new HashMap<>();
-
-    private final Map<Client, Edit> lastEdits = new HashMap<>();
+    /** Each list ascends by {@code clientSeq}, and its edits share one {@link Client}. */
+    private final Map<Client, List<Edit>> editsByClient = new HashMap<>();
 
     /** The start index, the end index and the length change of each entry, so that a pass over many causes no cache misses. */
     private int[] extents = new int[3 * 16];
 
     private IdRope head;
+    /** The last old version that was rebuilt, from which the next one mostly follows. */
+    private IdRope rebuiltVersion;
+
+    private long rebuiltSeq;
     private long maxUnitCount;
 
     /** {@code content} is version {@code baseSeq}, and follows the head from now on. */
@@ -64,6 +64,7 @@ final class Window {
         baseContent = content.createSnapshot();
         baseVersion = IdRope.fromRun(createId(baseSeq, 0), content.getLength());
         head = baseVersion;
+        rebuiltVersion = baseVersion;
     }
 
     static long createId(long seq, int offset) {
@@ -83,7 +84,7 @@ final class Window {
     }
 
     int getClientCount() {
-        return clients.size();
+        return editsByClient.size();
     }
 
     IdRope getHead() {
@@ -115,7 +116,17 @@ final class Window {
 
     @Nullable
     Edit findEdit(Client client, long clientSeq) {
-        return editsById.get(new EditId(client, clientSeq));
+        List<Edit> ownEdits = editsByClient.getOrDefault(client, List.of());
+        int index = 0;
+        for (int limit = ownEdits.size(); index < limit; ) {
+            int middle = (index + limit) >>> 1;
+            if (ownEdits.get(middle).clientSeq < clientSeq) {
+                index = middle + 1;
+            } else {
+                limit = middle;
+            }
+        }
+        return index < ownEdits.size() && ownEdits.get(index).clientSeq == clientSeq ? ownEdits.get(index) : null;
     }
 
     /** Returns the hunk that last inserted {@code id}, which must be present, if it is in the window. */
@@ -139,13 +150,20 @@ final class Window {
         if (edit.version != null) {
             return edit.version;
         }
-        work.addUnits(5L * edit.delta.getComponentCount());
-        return getVersion(seq - 1).applyDelta(edit.delta, edit.inserted);
+        if (seq != rebuiltSeq) {
+            work.addUnits(5L * edit.delta.getComponentCount());
+            rebuiltVersion = getVersion(seq - 1).applyDelta(edit.delta, edit.inserted);
+            rebuiltSeq = seq;
+        }
+        return rebuiltVersion;
     }
 
     /** Adds the next entry, and records what it deletes. {@link #finishEdit} must follow. */
     Edit startEdit(LoggedEdit logged) {
-        Client client = clients.computeIfAbsent(new Client(logged.user(), logged.clientId()), key -> key);
+        var key = new Client(logged.user(), logged.clientId());
+        List<Edit> ownEdits = editsByClient.computeIfAbsent(key, unused -> new ArrayList<>());
+        Edit lastOwnEdit = ownEdits.isEmpty() ? null : ownEdits.get(ownEdits.size() - 1);
+        Client client = lastOwnEdit == null ? key : lastOwnEdit.client;
         Edit previous = findEdit(getHeadSeq());
         long foreignSeq = previous != null && previous.client == client ? previous.foreignSeq : getHeadSeq();
         var edit = new Edit(logged, client, foreignSeq);
@@ -157,13 +175,12 @@ final class Window {
         edits.add(edit);
         firstCharacters.append(edit.insertedText.isEmpty() ? ' ' : edit.insertedText.charAt(0));
         resetBudget();
-        Edit lastOwnEdit = lastEdits.put(client, edit);
         if (lastOwnEdit != null) {
             lastOwnEdit.nextOwnEdit = edit;
             edit.previousOwnEdit = lastOwnEdit;
         }
 
-        editsById.put(new EditId(client, logged.clientSeq()), edit);
+        ownEdits.add(edit);
         for (Change change : edit.changes) {
             if (!change.isFormat() && change.baseLength() > 0) {
                 recordRemoval(edit, change);
