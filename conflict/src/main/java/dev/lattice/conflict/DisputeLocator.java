@@ -34,9 +34,11 @@ final class DisputeLocator {
 
     /** Returns the disputed runs of the head, in order. */
     List<DisputedRun> listRuns() {
-        long presentLength = countPresentCharacters();
+        // In a crowded clause, most disputed runs are deleted, and counting them costs more than a full scan.
+        boolean scansAll = window.getHead().getRunCount() < disputes.runs.getRunCount();
+        long presentLength = scansAll ? 0 : countPresentCharacters();
         List<DisputedRun> runs = presentLength == 0 ? List.of() : searchRanges();
-        if (runs.stream().mapToLong(DisputedRun::length).sum() != presentLength) {
+        if (scansAll || runs.stream().mapToLong(DisputedRun::length).sum() != presentLength) {
             runs = Passages.listRuns(disputes, window.getHead(), 0, Integer.MAX_VALUE);
         }
         var newBounds = new int[2 * runs.size()];

@@ -88,25 +88,27 @@ final class HunkReader {
         if (ends.endsLine && !isNewline(sliceLast(hunk.inserted))) {
             hunk.followingNewline = ends.right;
         }
+        var textBefore = new ScreenText(before);
+        var textAfter = new ScreenText(after);
         if (ends.touchesLeft()) {
             boolean changesWord =
-                    lostNeighbor == null && (!isBoundary(after, start) || !isBoundary(before, change.index()));
+                    lostNeighbor == null && (!textAfter.isBoundary(start) || !textBefore.isBoundary(change.index()));
 
             addNeighbors(
                     hunk,
                     changesWord
-                            ? after.slice(start - measureWord(before, change.index(), after, start, -1), start)
+                            ? after.slice(start - measureWord(textBefore, change.index(), textAfter, start, -1), start)
                             : left,
                     changesWord);
         }
         int leftLength = hunk.wordParts.getLength();
         if (ends.touchesRight()) {
-            boolean changesWord = !isBoundary(after, end) || !isBoundary(before, change.getEndIndex());
+            boolean changesWord = !textAfter.isBoundary(end) || !textBefore.isBoundary(change.getEndIndex());
 
             addNeighbors(
                     hunk,
                     changesWord
-                            ? after.slice(end, end + measureWord(before, change.getEndIndex(), after, end, 1))
+                            ? after.slice(end, end + measureWord(textBefore, change.getEndIndex(), textAfter, end, 1))
                             : ends.right,
                     changesWord);
         }
@@ -246,32 +248,47 @@ final class HunkReader {
         return IdList.EMPTY;
     }
 
-    private boolean isBoundary(IdRope screen, int index) {
-        int start = Math.max(0, index - CONTEXT_LENGTH);
-        return WordBoundaries.isBoundary(readText(screen.slice(start, index + CONTEXT_LENGTH)), index - start);
-    }
-
     /** Returns the length of the word beside a hunk, before the edit or after it, whichever is greater. */
-    private int measureWord(IdRope before, int index, IdRope after, int resultIndex, int step) {
-        return Math.max(measureWord(before, index, step), measureWord(after, resultIndex, step));
-    }
-
-    /** Returns the distance from {@code index} to the next word boundary in the direction of {@code step}. */
-    private int measureWord(IdRope screen, int index, int step) {
-        int length = 1;
-        for (int maxLength : new int[] {SHORT_WORD_LENGTH, ConflictDetector.MAX_WORD_LENGTH}) {
-            int start = Math.max(0, Math.min(index, index + step * maxLength) - CONTEXT_LENGTH);
-            String text = readText(screen.slice(start, Math.max(index, index + step * maxLength) + CONTEXT_LENGTH));
-            for (; length < maxLength; length++) {
-                if (WordBoundaries.isBoundary(text, index + step * length - start)) {
-                    return length;
-                }
-            }
-        }
-        return length;
+    private static int measureWord(ScreenText before, int index, ScreenText after, int resultIndex, int step) {
+        return Math.max(before.measureWord(index, step), after.measureWord(resultIndex, step));
     }
 
     private String readText(IdList ids) {
         return window.readText(ids, action.readableSeq());
+    }
+
+    /** Finds the word boundaries of one screen. It keeps the last part that it has read, which mostly covers both ends of a hunk. */
+    private final class ScreenText {
+        private final IdRope screen;
+        private String text = "";
+        private int start;
+
+        ScreenText(IdRope screen) {
+            this.screen = screen;
+        }
+
+        boolean isBoundary(int index) {
+            return isBoundary(index, SHORT_WORD_LENGTH);
+        }
+
+        /** Returns the distance from {@code index} to the next word boundary in the direction of {@code step}. */
+        int measureWord(int index, int step) {
+            int length = 1;
+            while (length < ConflictDetector.MAX_WORD_LENGTH
+                    && !isBoundary(index + step * length, 2 * SHORT_WORD_LENGTH)) {
+                length++;
+            }
+            return length;
+        }
+
+        /** Reads {@code radius} more characters on each side if it must read any. */
+        private boolean isBoundary(int index, int radius) {
+            if (Math.max(0, index - CONTEXT_LENGTH) < start
+                    || Math.min(screen.getLength(), index + CONTEXT_LENGTH) > start + text.length()) {
+                start = Math.max(0, index - CONTEXT_LENGTH - radius);
+                text = readText(screen.slice(start, index + CONTEXT_LENGTH + radius));
+            }
+            return WordBoundaries.isBoundary(text, index - start);
+        }
     }
 }

@@ -20,24 +20,30 @@ final class IdRope {
 
     private final int length;
 
-    private IdRope(IdRope[] children, long[] bounds, int length) {
+    /** Consecutive runs in two leaves count twice. */
+    private final int runCount;
+
+    private IdRope(IdRope[] children, long[] bounds, int length, int runCount) {
+        this.runCount = runCount;
         this.children = children;
         this.bounds = bounds;
         this.length = length;
     }
 
     static IdRope fromRun(long startId, int length) {
-        return new IdRope(NO_CHILDREN, new long[] {startId, startId + length}, length);
+        return new IdRope(NO_CHILDREN, new long[] {startId, startId + length}, length, 1);
     }
 
     private static IdRope createBranch(IdRope... children) {
         var ends = new long[children.length];
         int length = 0;
+        int runCount = 0;
         for (int index = 0; index < children.length; index++) {
+            runCount += children[index].runCount;
             length += children[index].length;
             ends[index] = length;
         }
-        return new IdRope(children, ends, length);
+        return new IdRope(children, ends, length, runCount);
     }
 
     private static IdRope createLeaf(long[] bounds) {
@@ -45,11 +51,15 @@ final class IdRope {
         for (int offset = 0; offset < bounds.length; offset += 2) {
             length += bounds[offset + 1] - bounds[offset];
         }
-        return new IdRope(NO_CHILDREN, bounds, (int) length);
+        return new IdRope(NO_CHILDREN, bounds, (int) length, bounds.length / 2);
     }
 
     int getLength() {
         return length;
+    }
+
+    int getRunCount() {
+        return runCount;
     }
 
     /** Returns the part of {@code [start, end)} that exists. */
@@ -123,14 +133,14 @@ final class IdRope {
     private int countRuns(int start, int end) {
         if (end - start == 1) {
             return 1;
+        } else if (start <= 0 && end >= length) {
+            return runCount;
         }
         int count = 0;
         if (!isLeaf()) {
             for (int child = findChild(start); child < children.length && getChildStart(child) < end; child++) {
                 count += children[child].countRuns(start - getChildStart(child), end - getChildStart(child));
             }
-        } else if (start <= 0 && end >= length) {
-            count = bounds.length / 2;
         } else {
             long index = 0;
             for (int offset = 0; offset < bounds.length && index < end; offset += 2) {
@@ -159,7 +169,7 @@ final class IdRope {
                     .addRun(startId, startId + count)
                     .addSlice(bounds, end, length)
                     .build();
-            return new IdRope(NO_CHILDREN, ids.getBounds(), ids.getLength());
+            return new IdRope(NO_CHILDREN, ids.getBounds(), ids.getLength(), ids.getRunCount());
         }
         int child = findChild(start);
         int childStart = getChildStart(child);
@@ -180,7 +190,8 @@ final class IdRope {
         for (int later = child; later < ends.length; later++) {
             ends[later] += lengthChange;
         }
-        return new IdRope(newChildren, ends, length + lengthChange);
+        return new IdRope(
+                newChildren, ends, length + lengthChange, runCount + changed.runCount - children[child].runCount);
     }
 
     /** Each child loses a prefix or a suffix, so none gains a run. */

@@ -27,6 +27,11 @@ public final class RecentRanges<C> {
 
     private int[] ends = new int[1];
 
+    /** Those of {@link #entries}, so that a pass over them follows no pointer. */
+    private long[] lastSeqs = new long[1];
+
+    private int[] clientHashes = new int[1];
+
     /** The entries through this one may have touched any character. */
     private long unknownSeq;
 
@@ -73,7 +78,7 @@ public final class RecentRanges<C> {
         int end = delta.getBaseLength();
         for (int index = firstIndex, count = entries.size(); index < count; index++) {
             if (intersects(index, start, end)
-                    && entries.get(index).lastSeq > seenSeq
+                    && lastSeqs[index] > seenSeq
                     && !entries.get(index).client.equals(client)) {
                 return index;
             }
@@ -97,6 +102,7 @@ public final class RecentRanges<C> {
         int lengthChange = delta.getLengthChange();
         int end = baseEnd + lengthChange;
         int joinedIndex = -1;
+        int clientHash = client.hashCode();
         for (int index = 0, count = entries.size(); index < count; index++) {
             if (!intersects(index, start, baseEnd)) {
                 int shift = ((baseEnd - starts[index]) >> 31) & lengthChange;
@@ -107,13 +113,16 @@ public final class RecentRanges<C> {
             // The range covers all of the entry, which is cheaper than a transformation.
             starts[index] = Math.min(starts[index], start);
             ends[index] = Math.max(ends[index], baseEnd) + lengthChange;
-            if (ends[index] - starts[index] <= MAX_JOINED_LENGTH
+            if (clientHashes[index] == clientHash
+                    && ends[index] - starts[index] <= MAX_JOINED_LENGTH
                     && entries.get(index).client.equals(client)) {
                 joinedIndex = index;
             }
         }
         int index = joinedIndex >= 0 ? joinedIndex : allocateRange(new Entries<>(client, seq, seq), maxCount);
         entries.set(index, new Entries<>(client, entries.get(index).firstSeq, seq));
+        lastSeqs[index] = seq;
+        clientHashes[index] = clientHash;
         starts[index] = Math.min(joinedIndex < 0 ? start : starts[index], start - NEAR_DISTANCE);
         ends[index] = Math.max(joinedIndex < 0 ? end : ends[index], end + NEAR_DISTANCE);
     }
@@ -128,13 +137,15 @@ public final class RecentRanges<C> {
             if (entries.size() == starts.length) {
                 starts = Arrays.copyOf(starts, 2 * starts.length);
                 ends = Arrays.copyOf(ends, 2 * ends.length);
+                lastSeqs = Arrays.copyOf(lastSeqs, starts.length);
+                clientHashes = Arrays.copyOf(clientHashes, starts.length);
             }
             entries.add(first);
             return entries.size() - 1;
         }
         int oldestIndex = 0;
         for (int index = 1; index < entries.size(); index++) {
-            oldestIndex = entries.get(index).lastSeq < entries.get(oldestIndex).lastSeq ? index : oldestIndex;
+            oldestIndex = lastSeqs[index] < lastSeqs[oldestIndex] ? index : oldestIndex;
         }
         unknownSeq = Math.max(unknownSeq, entries.set(oldestIndex, first).lastSeq);
         return oldestIndex;
