@@ -152,6 +152,8 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 4204021, 5207620 | A fault ended and came back as a new one, so the restore of a version that had it ended it | A restore ends no mark that its version had. Failed: keeping the first version of a fault that an undo brings back, since an edit can also create it again |
 | 5108344, 5214101 | An undo happened to give a wording, and so counted as having seen everything up to its mark | It keeps its step's `seenSeq` |
 | 5116605 | An edit that was still pending at a deletion had caused the fault, which the source version therefore lacks | The faults up to the client's own deletion return |
+| 8004913 | A key that had been cut and pasted still counted as at its typist's caret | It does not |
+| 8200972 | A paste gave a wording, and its undo brought no text back that could open the conflict | That undo disputes what the choice accepted |
 | 5313301 | Another user's text counted as seen once an undo had brought it back | It is as new as before |
 | 5102241 | Text was moved and deleted, then chosen at its old position, and then deleted by an offline user | A deletion also looks for a choice at the text's first position |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |

@@ -118,6 +118,14 @@ final class Dismissals {
         }
     }
 
+    /** Disputes again what a choice accepted, if it only inserted and {@code undo} deletes that text. */
+    void revertInsertedChoice(Hunk undo) {
+        Edit choice = new UndoneStep(window, undo).findInsertion();
+        if (choice != null && choice.action != null && choice.action.removed().isEmpty()) {
+            disputes.addDispute(choice.dismissed, Dispute.LOST_CHANGE, false, List.of(undo.toParty()));
+        }
+    }
+
     /** Gives a fault to the {@code returned} text that version {@code seq} marked, if its passage had one only beside it. */
     private void reopenPassage(IdList returned, long seq) {
         var marked = new IdList.Builder();

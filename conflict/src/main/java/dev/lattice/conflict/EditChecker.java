@@ -135,6 +135,9 @@ final class EditChecker {
         if (mode == Mode.CHECK) {
             identities.undoneChoices.forEach(
                     (choice, returned) -> dismissals.revertDismissals(choice, returned.build()));
+            if (declaration.isUndo()) {
+                action.hunks().forEach(dismissals::revertInsertedChoice);
+            }
             addDeclaredDisputes(action, references, identities);
         }
         int reach = checkAction(action, duplicates, mode);

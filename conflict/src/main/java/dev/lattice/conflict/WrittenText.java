@@ -226,7 +226,8 @@ final class WrittenText {
             boolean isUnseenKey = origin != null
                     && origin.isTyping
                     && origin.client != action.edit().client
-                    && (includesLateKeys || isOnline(action, origin));
+                    && (includesLateKeys || isOnline(action, origin))
+                    && !hasMoved(ids.getRunStart(run), origin);
             boolean isRemoved = origin != null
                     && isUnseenKey
                     && (!origin.insertsNewline || !hasNewline(ids.getRunStart(run), ids.getRunEnd(run), action));
@@ -234,6 +235,13 @@ final class WrittenText {
         }
         window.work.addUnits(ids.getRunCount() / 4);
         return kept.build();
+    }
+
+    /** A key that was cut and pasted is no longer at its typist's caret. */
+    private boolean hasMoved(long id, Edit key) {
+        Removal removal = window.removals.get(id);
+        Edit paste = removal == null ? null : removal.returnEdit();
+        return paste != null && !(paste.client == key.client && paste.action != null && paste.action.isUndo());
     }
 
     /** Returns whether both were made online, and the author of {@code action} has just received keys from the caret of {@code key}, or is about to. */
