@@ -154,6 +154,7 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 5116605 | An edit that was still pending at a deletion had caused the fault, which the source version therefore lacks | The faults up to the client's own deletion return |
 | 8004913 | A key that had been cut and pasted still counted as at its typist's caret | It does not |
 | 8200972 | A paste gave a wording, and its undo brought no text back that could open the conflict | That undo disputes what the choice accepted |
+| 8011884 | A restore counted as the paste of text that a tab of its user had concurrently deleted | A restore is no paste |
 | 5313301 | Another user's text counted as seen once an undo had brought it back | It is as new as before |
 | 5102241 | Text was moved and deleted, then chosen at its old position, and then deleted by an offline user | A deletion also looks for a choice at the text's first position |
 | 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |

@@ -167,6 +167,7 @@ final class Touches {
     /** A user who cuts in one tab and pastes in another needs no time to see the cut. */
     private boolean isOwnCut(Hunk rival, Hunk hunk) {
         return hunk.hasReturned()
+                && !ActionReader.isRestore(hunk.getEdit())
                 && rival.getEdit().client.user().equals(hunk.getEdit().client.user())
                 && rival.removed.containsAll(hunk.inserted)
                 && !isDeletedByOwnClient(hunk);
