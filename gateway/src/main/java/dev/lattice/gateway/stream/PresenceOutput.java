@@ -18,6 +18,12 @@ final class PresenceOutput extends TimerWheel.Task {
 
     private static final long TYPING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** On a loop over its budget, 8 readers get changes without entries every 256 ms at most, and 16 every second. */
+    private static final long BUSY_INTERVAL_PER_PAIR_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** Just under the long interval of {@link Heartbeats}, so that such a write replaces a heartbeat. */
+    private static final long MAX_BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3_600);
+
     private final StreamContext context;
     private final DocumentStream stream;
     private final FanOut fanOut;
@@ -25,6 +31,8 @@ final class PresenceOutput extends TimerWheel.Task {
     private OwnerMessage.@Nullable PresenceList unsentList;
     private boolean awaitsFlush;
     private long changesDueNanos;
+    /** When changes were last sent without entries. */
+    private long lastWriteNanos = Long.MIN_VALUE / 2;
 
     PresenceOutput(StreamContext context, DocumentStream stream, FanOut fanOut) {
         this.context = context;
@@ -37,6 +45,9 @@ final class PresenceOutput extends TimerWheel.Task {
             long nowNanos = context.loop().getNanoTime();
             boolean isTyping = nowNanos - fanOut.getLastFlushNanos() < TYPING_TIMEOUT_NANOS;
             changesDueNanos = nowNanos + (isTyping ? TYPING_BATCH_NANOS : StreamPresence.BATCH_NANOS);
+            if (context.batchDelay().isOverBudget(nowNanos)) {
+                changesDueNanos = Math.max(changesDueNanos, lastWriteNanos + computeBusyIntervalNanos());
+            }
             context.wheel().schedule(this, changesDueNanos);
         }
         participants.forEach(changes::addParticipant);
@@ -83,6 +94,12 @@ final class PresenceOutput extends TimerWheel.Task {
         }
     }
 
+    /** Both the rate of a room's changes and the writes for each grow with its readers. */
+    private long computeBusyIntervalNanos() {
+        long readerCount = stream.getReaderCount();
+        return Math.min(MAX_BUSY_INTERVAL_NANOS, readerCount * readerCount * BUSY_INTERVAL_PER_PAIR_NANOS);
+    }
+
     private void sendToReaders() {
         awaitsFlush = fanOut.isFlushScheduled();
         if (awaitsFlush) {
@@ -95,6 +112,7 @@ final class PresenceOutput extends TimerWheel.Task {
         if (!changes.isEmpty()) {
             List<byte[]> messages = PresenceBuffer.encodeMessages(changes.copyParticipants(), false);
             changes.clear();
+            lastWriteNanos = context.loop().getNanoTime();
             int lastIndex = messages.size() - 1;
             messages.set(lastIndex, fanOut.getHeartbeats().appendHeartbeat(messages.get(lastIndex)));
             for (StreamReader reader : fanOut.getReaders()) {
