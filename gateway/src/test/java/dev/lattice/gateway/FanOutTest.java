@@ -125,6 +125,19 @@ class FanOutTest {
         assertThat(observer.received.getSeq()).isEqualTo(4);
     }
 
+    @Test
+    void busyLoopDelaysOnlyDocumentsWhoseEntriesCanShareWrites() {
+        FakeConnection reader = fixture.openEditor("reader");
+
+        commitOnBusyLoop(10, 150);
+        commitOnBusyLoop(1, 2);
+        assertThat(reader.received.getSeq()).as("sparse entries").isEqualTo(12);
+
+        int writeCount = reader.sentArrays.size();
+        commitOnBusyLoop(200, 5);
+        assertThat(reader.sentArrays.size() - writeCount).as("dense entries").isBetween(25, 32);
+    }
+
     @ParameterizedTest
     @CsvSource({"1000, 1000, 2", "16000, 16000, 2", "1000, 21000, 3"})
     void subtractsWaitForCommitButNotDistance(int firstMicros, int secondMicros, long expectedSeq) {
@@ -299,6 +312,14 @@ class FanOutTest {
 
         String expectedText = randomized.getStoredText();
         assertThat(clients).allMatch(client -> client.received.getText().equals(expectedText));
+    }
+
+    private void commitOnBusyLoop(int commitCount, int intervalMillis) {
+        for (int count = 0; count < commitCount; count++) {
+            fixture.exhaustBudget();
+            fixture.first.commitInsert(DOCUMENT, "x");
+            fixture.runMillis(intervalMillis);
+        }
     }
 
     private List<FakeConnection> openReaders(int readerCount) {

@@ -98,6 +98,11 @@ final class GatewayFixture {
         runMillis(300);
     }
 
+    /** Puts the gateway over its CPU budget for the next 100 ms. */
+    void exhaustBudget() {
+        core.getHealth().getBatchDelay().recordItems(2_500, gatewayProcess.getNanoTime());
+    }
+
     void runMillis(long millis) {
         simulation.runFor(Duration.ofMillis(millis));
     }

@@ -15,6 +15,8 @@ import dev.lattice.protocol.link.OwnerMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PresenceTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -68,6 +70,28 @@ class PresenceTest {
 
         assertThat(alice.sentArrays).hasSize(writeCount + 10);
         assertThat(alice.received.getAll(ServerMessage.Heartbeat.class)).hasSize(11);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true, 20, 20", "40, false, 20, 20", "40, true, 3, 4"})
+    void busyLoopBatchesChangesOfLargeIdleRoomOnly(
+            int readerCount, boolean isBusy, int minWriteCount, int maxWriteCount) {
+        List<FakeConnection> readers = IntStream.range(0, readerCount)
+                .mapToObj(index -> fixture.openEditor("reader-" + index))
+                .toList();
+        fixture.runMillis(200);
+        int listCount = getMessages(readers.get(0)).size();
+
+        for (int count = 0; count < 20; count++) {
+            if (isBusy) {
+                fixture.exhaustBudget();
+            }
+            publishChange();
+            fixture.runMillis(500);
+        }
+        fixture.runMillis(4_000);
+
+        assertThat(getMessages(readers.get(0)).size() - listCount).isBetween(minWriteCount, maxWriteCount);
     }
 
     @Test

@@ -102,7 +102,7 @@ class RoutingByDocumentTest {
         fixture.store.createDocument("idle", Delta.insertAt(0, "\n"));
         var clients = new ArrayList<FakeConnection>();
         for (int index = 0; index < 20; index++) {
-            fixture.core.getHealth().getBatchDelay().recordItems(1_000, fixture.gatewayProcess.getNanoTime());
+            fixture.exhaustBudget();
             clients.add(fixture.openWithChoice("idle", 0, GatewayChoice.HAS_ALTERNATIVES));
         }
         fixture.runMillis(10_000);

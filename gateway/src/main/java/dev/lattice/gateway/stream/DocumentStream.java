@@ -46,6 +46,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     /** The groups of readers, none of them empty. A write to one reader can remove any group. */
     private final List<FanOut> fanOuts = new CopyOnWriteArrayList<>();
 
+    private final EntryDensity density = new EntryDensity();
     private final StreamPresence presence;
     private final StreamComments comments = new StreamComments();
     private final DocumentLatency latency;
@@ -321,7 +322,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         }
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
-        hub.flushScheduler.scheduleFlushes(fanOuts, readerCount, replicationMicros);
+        hub.flushScheduler.scheduleFlushes(fanOuts, density, readerCount, replicationMicros);
     }
 
     @Override

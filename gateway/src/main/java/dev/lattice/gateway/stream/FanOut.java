@@ -14,10 +14,6 @@ final class FanOut {
     /** The writes of one flush then take about 3 ms. */
     static final int MAX_READER_COUNT = 256;
 
-    /** A longer pause counts as this much, so that a few flushes after it correct the mean. */
-    private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final int GAP_SAMPLE_COUNT = 4;
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final byte[] EMPTY = {};
 
@@ -37,7 +33,6 @@ final class FanOut {
     private boolean flushScheduled;
     private long firstUnflushedNanos;
     private long lastFlushNanos = NEVER;
-    private long meanGapNanos;
 
     @SuppressWarnings("NullAway") // The collaborators only store their reference to this group.
     FanOut(StreamContext context, DocumentStream stream, EntryCache cache) {
@@ -64,11 +59,6 @@ final class FanOut {
 
     long getLastFlushNanos() {
         return lastFlushNanos;
-    }
-
-    /** Returns the recent mean time from a flush to the next entry. */
-    long getMeanGapNanos() {
-        return meanGapNanos;
     }
 
     boolean isFlushScheduled() {
@@ -117,7 +107,6 @@ final class FanOut {
         }
         flushScheduled = true;
         firstUnflushedNanos = nowNanos;
-        meanGapNanos += (Math.min(MAX_GAP_NANOS, nowNanos - lastFlushNanos) - meanGapNanos) / GAP_SAMPLE_COUNT;
         return true;
     }
 

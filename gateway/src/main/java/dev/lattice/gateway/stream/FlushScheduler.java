@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when each document's new entries are written to its readers. A socket write costs far more than the entries
  * in it, so a document waits for the {@link BatchDelay} from its first unflushed entry, less that entry's wait for its
- * commit. On a quiet loop that is zero. A document whose entries are too far apart to share a write does not wait.
+ * commit. On a quiet loop that is zero, and {@link EntryDensity} adapts it to the document.
  */
 final class FlushScheduler {
     private static final int MAX_WRITES_PER_TURN = 256;
@@ -28,9 +28,6 @@ final class FlushScheduler {
 
     /** Due times are rounded down to this, so that documents share a wakeup. */
     private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
-    /** If a document's entries are this many delays apart, waiting would save under a tenth of its writes. */
-    private static final int MAX_DELAYS_PER_GAP = 10;
 
     /** The fastest commit is forgotten at 1 ms a second. */
     private static final int MINIMUM_DRIFT_PERIOD = 1_000;
@@ -54,17 +51,15 @@ final class FlushScheduler {
     }
 
     /** Calls {@link FanOut#flush} once for each of a document's groups that has new entries and is not scheduled already. */
-    void scheduleFlushes(List<FanOut> fanOuts, int readerCount, int replicationMicros) {
+    void scheduleFlushes(List<FanOut> fanOuts, EntryDensity density, int readerCount, int replicationMicros) {
         long nowNanos = loop.getNanoTime();
-        long delayNanos = batchDelay.getNanos(nowNanos);
-        long batchEndNanos = nowNanos + delayNanos - computeCommitWaitNanos(replicationMicros, nowNanos);
+        long delayNanos = density.recordCommit(nowNanos, batchDelay.getNanos(nowNanos));
+        long earliestNanos = nowNanos + delayNanos - computeCommitWaitNanos(replicationMicros, nowNanos);
         long intervalNanos = Math.min(MAX_ROOM_INTERVAL_NANOS, readerCount * INTERVAL_PER_READER_NANOS);
         int writeCount = 0;
         for (FanOut fanOut : fanOuts) {
             if (fanOut.tryRequestFlush(nowNanos)) {
                 writeCount += fanOut.getReaderCount();
-                long earliestNanos =
-                        fanOut.getMeanGapNanos() < MAX_DELAYS_PER_GAP * delayNanos ? batchEndNanos : nowNanos;
                 scheduleFlush(fanOut, Math.max(earliestNanos, fanOut.getLastFlushNanos() + intervalNanos), nowNanos);
             }
         }
