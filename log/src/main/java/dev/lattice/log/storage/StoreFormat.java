@@ -89,6 +89,17 @@ public final class StoreFormat {
         }
     }
 
+    /**
+     * Returns the entries after {@code afterIndex} of the batch that ends at {@code appliedIndex}, or null unless that has all of them.
+     * This point read finds the batch in a memtable, whereas a scan reads a block of every table file.
+     */
+    public static @Nullable EntryBatch findLastRetainedEntries(
+            KeyValueReader store, int shard, long afterIndex, long appliedIndex) {
+        byte[] value = store.get(createBatchKey(shard, appliedIndex));
+        EntryBatch batch = value == null ? null : decodeValue(value, EntryBatch::readFrom);
+        return batch == null || batch.previous().index() > afterIndex ? null : batch.sliceAfter(afterIndex);
+    }
+
     private static @Nullable EntryBatch scanRetainedEntries(
             KeyValueReader store, int shard, long afterIndex, int maxBytes) {
         var values = new ArrayList<byte[]>();

@@ -84,16 +84,21 @@ final class CommittedLogRead {
                 ? shardLog.commitIndex()
                 : unappliedEntries.get(0).index() - 1;
         var entries = new ByteWriter();
+        EntryBatch lastBatch = null;
         try {
             if (index < storedEndIndex) {
                 // The entries between the applied index and storedEndIndex are epoch starts.
-                storedEndIndex = Math.min(
-                        storedEndIndex,
-                        StoreFormat.readAppliedPosition(snapshot, shard).index());
+                long appliedIndex =
+                        StoreFormat.readAppliedPosition(snapshot, shard).index();
+                storedEndIndex = Math.min(storedEndIndex, appliedIndex);
+                lastBatch = index < storedEndIndex && remainingBytes > 0
+                        ? StoreFormat.findLastRetainedEntries(snapshot, shard, index, appliedIndex)
+                        : null;
             }
             while (index < storedEndIndex && entries.size() < remainingBytes) {
-                EntryBatch batch =
-                        StoreFormat.readRetainedEntries(snapshot, shard, index, remainingBytes - entries.size());
+                EntryBatch batch = lastBatch != null
+                        ? lastBatch
+                        : StoreFormat.readRetainedEntries(snapshot, shard, index, remainingBytes - entries.size());
                 if (batch == null) {
                     return createRestartPage(shardLog);
                 }
