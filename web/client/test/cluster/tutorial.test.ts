@@ -35,7 +35,7 @@ it("runs the tutorial's program, which prints what the page says", async () => {
     cwd: directory,
     env: {
       ...process.env,
-      PATH: ROOT_DIRECTORY + path.delimiter + process.env.PATH,
+      PATH: [ROOT_DIRECTORY, process.env.PATH].join(path.delimiter),
       LATTICE_DATA_DIR: cluster.dataDirectory,
       GATEWAY_URL: cluster.gatewayUrls[0],
       FORCE_COLOR: "0",
