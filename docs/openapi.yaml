@@ -617,6 +617,10 @@ paths:
       x-required-role: suggester
       parameters:
         - { name: seq, in: query, required: true, description: An earlier version needs the history permission., schema: { $ref: "#/components/schemas/Seq" } }
+        - name: comments
+          in: query
+          description: Who may read the file's new comments, if the token has a side.
+          schema: { type: string, enum: [private, shared], default: private }
       requestBody:
         required: true
         content:

@@ -101,10 +101,10 @@ export class HttpHistory implements Api.DocumentHistory {
   async importReturnedDraft(
     sentSeq: number,
     file: DocxFile,
-    { signal }: Api.AbortOptions = {},
+    { signal, comments }: Api.AbortOptions & { comments?: "private" | "shared" } = {},
   ): Promise<ReturnedDraft> {
     const options = { method: "POST", body: createDocxBody(file), idempotent: true, signal };
-    return this.#client.requestJson(this.#formatPath("/suggestions", { seq: sentSeq }), options);
+    return this.#client.requestJson(this.#formatPath("/suggestions", { seq: sentSeq, comments }), options);
   }
 
   async exportDocument(

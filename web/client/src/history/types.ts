@@ -92,8 +92,15 @@ export interface DocumentHistory {
   ): Promise<Uint8Array<ArrayBuffer>>;
   /** Returns the result of `readRedline` as a Word file with tracked changes. */
   exportRedline(from: number, to?: number): Promise<Uint8Array<ArrayBuffer>>;
-  /** Compares a Word file with the version that was sent, and saves each difference as a suggestion. It is safe to repeat. */
-  importReturnedDraft(sentSeq: number, file: DocxFile, options?: AbortOptions): Promise<ReturnedDraft>;
+  /**
+   * Compares a Word file with the version that was sent, and saves each difference as a suggestion. It is safe to repeat.
+   * For a user with a side, the file's new comments are private unless `comments` is "shared".
+   */
+  importReturnedDraft(
+    sentSeq: number,
+    file: DocxFile,
+    options?: AbortOptions & { comments?: "private" | "shared" },
+  ): Promise<ReturnedDraft>;
 }
 
 export interface ExportOptions {

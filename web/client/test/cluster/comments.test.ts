@@ -275,6 +275,35 @@ it("exports private threads only to their side, and never shares them in an impo
   expect(await exportFile("bea")).toEqual(plainFile);
 });
 
+it("adds the new comments of a returned draft once, on the text that they cover in the file", async () => {
+  const { bea, sam } = await openCopies("sent");
+  await addThread(bea, "24 months", "Fixed term");
+  await clients.operator.importDocx("offline", await clients.bea.getHistory("sent").exportDocx());
+  const offline = await clients.sam.openDocument("offline");
+  await offline.comments.loadThreads();
+  await offline.comments.addReply(offline.comments.getThreads()[0]!.id, "Too long");
+  await offline.submit(new Delta().retain(4).insert("300").delete(3));
+  await offline.suggest(new Delta().retain(offline.getText().indexOf("compete")).insert("knowingly "));
+  await addThread(offline, "300", "Untracked");
+  await addThread(offline, "knowingly", "Tracked");
+  const file = await clients.sam.getHistory("offline").exportDocx();
+  await bea.submit(new Delta().insert("1. "));
+  const history = new LatticeClient({
+    urls: cluster.gatewayUrls,
+    token: await cluster.createToken("bea", { ...USERS.bea, history: true }),
+  }).getHistory("sent");
+
+  for (let attempt = 0; attempt < 2; attempt++) {
+    expect(await history.importReturnedDraft(1, file, { comments: "shared" })).toMatchObject({ seq: 3, omissions: [] });
+  }
+  await addThread(offline, "Seller", "Internal");
+  await history.importReturnedDraft(1, await clients.sam.getHistory("offline").exportDocx());
+
+  const [price, term, duty] = ["250300: Untracked", "24 months: Fixed term / Too long", "knowingly: Tracked"];
+  await expect.poll(() => describeThreads(bea)).toEqual([price, term, "Seller: Internal", duty]);
+  await expect.poll(() => describeThreads(sam)).toEqual([price, term, duty]);
+});
+
 it("restores comments from a backup and from the archive, erases them with the document, and logs none", async () => {
   const runAdmin = (...flags: string[]) => runLattice("admin", ...flags, "--data-dir", cluster.dataDirectory);
   const readRestoredThreads = async (source: string, seq: number) => {

@@ -1,3 +1,4 @@
+import type { CommentThread } from "@lattice-docs/client";
 import { MessageSquare, MessageSquarePlus } from "lucide";
 import { keydownHandler } from "prosemirror-keymap";
 import { TextSelection } from "prosemirror-state";
@@ -14,6 +15,8 @@ const QUOTE_REFRESH_MILLIS = 1000;
 /** The panel opens for the comments that a document already has. Later that would move the text under the user's hands. */
 const AUTO_OPEN_MILLIS = 2000;
 const MIN_AUTO_OPEN_WIDTH = 1000;
+/** Thousands of cards make the whole page unresponsive. */
+const PAGE_SIZE = 100;
 const wordSegmenter = new Intl.Segmenter(undefined, { granularity: "word" });
 
 /** Lists the threads beside the text, and starts new ones. The binding needs the plugin of `createCommentPlugin`. */
@@ -28,9 +31,12 @@ export class CommentPanel {
   readonly #hint = createElement("p", { className: "comment-hint" });
   readonly #draftContainer = createElement("div", {});
   readonly #list = createElement("div", { className: "comment-list" });
+  readonly #previousButton = createButton("Earlier comments", () => this.#changePage(-1));
+  readonly #nextButton = createButton("Later comments", () => this.#changePage(1));
   readonly #cardsById = new Map<string, ThreadCard>();
   #draftForm: CommentForm | null = null;
   #draftQuote = createElement("span", {});
+  #pageIndex = 0;
   #activeId: string | null = null;
   #autoOpenUntilMillis = performance.now() + AUTO_OPEN_MILLIS;
 
@@ -41,7 +47,7 @@ export class CommentPanel {
     this.#addButton.title = formatShortcut(COMMENT_SHORTCUT);
     const filter = createElement("label", {}, this.#resolvedCheckBox, " Show resolved");
     const controls = createElement("div", { className: "comment-controls" }, this.#addButton, filter);
-    this.element.append(controls, this.#draftContainer, this.#hint, this.#list);
+    this.element.append(controls, this.#draftContainer, this.#hint, this.#previousButton, this.#list, this.#nextButton);
 
     for (const name of ["comments", "role", "frozen", "error"] as const) liveDocument.on(name, () => this.#render());
     const scheduleRender = throttleCalls(() => this.#render(), QUOTE_REFRESH_MILLIS);
@@ -155,9 +161,38 @@ export class CommentPanel {
   #setActive(threadId: string | null): void {
     if (threadId === this.#activeId) return;
     this.#activeId = threadId;
+    const index = this.#listThreads().findIndex(({ id }) => id === threadId);
+    if (index >= 0) this.#pageIndex = Math.floor(index / PAGE_SIZE);
     updateHighlights(this.#context.binding.view, this.#context.liveDocument, { activeId: threadId });
     this.#render();
     this.#cardsById.get(threadId ?? "")?.element.scrollIntoView({ block: "nearest" });
+  }
+
+  #listThreads(): CommentThread[] {
+    const showsResolved = this.#resolvedCheckBox.checked;
+    return this.#context.liveDocument.comments.getThreads().filter(({ resolved }) => showsResolved || !resolved);
+  }
+
+  #changePage(step: 1 | -1): void {
+    this.#pageIndex += step;
+    this.#render();
+    const card = step > 0 ? this.#list.firstElementChild : this.#list.lastElementChild;
+    card?.querySelector("button")?.focus();
+  }
+
+  /** Returns the IDs of the page's threads, and of those whose cards are in use. */
+  #selectPage(): Set<string> {
+    const threads = this.#listThreads();
+    const lastPageIndex = Math.max(Math.ceil(threads.length / PAGE_SIZE) - 1, 0);
+    this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
+    this.#previousButton.hidden = this.#pageIndex === 0;
+    this.#nextButton.hidden = this.#pageIndex === lastPageIndex;
+    const isShown = ({ id }: CommentThread, index: number) =>
+      Math.floor(index / PAGE_SIZE) === this.#pageIndex ||
+      this.#cardsById.get(id)?.element.contains(document.activeElement);
+    const ids = new Set(threads.filter(isShown).map(({ id }) => id));
+    for (const [id, { unsavedText }] of this.#cardsById) if (unsavedText) ids.add(id);
+    return ids;
   }
 
   /** Scrolls without moving the caret, which the other side would see. */
@@ -181,7 +216,9 @@ export class CommentPanel {
     }
     if (this.element.hidden) return;
 
-    const threadIds = new Set(threads.map(({ id }) => id));
+    const pageIds = this.#selectPage();
+    const shownThreads = threads.filter(({ id }) => pageIds.has(id));
+    const threadIds = new Set(shownThreads.map(({ id }) => id));
     for (const [id, { element, unsavedText }] of this.#cardsById) {
       if (threadIds.has(id)) continue;
       if (unsavedText)
@@ -193,14 +230,12 @@ export class CommentPanel {
       element.remove();
       this.#cardsById.delete(id);
     }
-    const cards = threads.map((thread) => {
+    const cards = shownThreads.map((thread) => {
       const card =
         this.#cardsById.get(thread.id) ?? new ThreadCard(this.#context, thread, () => this.#revealText(thread.id));
       this.#cardsById.set(thread.id, card);
       card.render(thread);
-      const isHidden = thread.resolved && !this.#resolvedCheckBox.checked && !card.unsavedText;
       const current = thread.id === this.#activeId ? "true" : null;
-      if (card.element.hidden !== isHidden) card.element.hidden = isHidden;
       if (card.element.ariaCurrent !== current) card.element.ariaCurrent = current;
       return card.element;
     });

@@ -119,7 +119,7 @@ export function updateHighlights(
     decorations.push(
       ...createDecoration(draft.from, draft.to, { className: "lattice-comment lattice-comment-active" }),
     );
-  const isUnchanged = formatDecorations(decorations) === formatDecorations(current.find());
+  const isUnchanged = areEqual(decorations, current.find());
   if (isUnchanged && Object.keys(change).length === 0) return;
   view.dispatch(
     state.tr.setMeta(commentKey, {
@@ -129,9 +129,15 @@ export function updateHighlights(
   );
 }
 
-function formatDecorations(decorations: readonly Decoration[]): string {
-  return decorations
-    .map(({ from, to, spec }) => `${from}-${to}-${JSON.stringify(spec)}`)
-    .sort()
-    .join();
+function areEqual(left: readonly Decoration[], right: readonly Decoration[]): boolean {
+  const getSpec = (decoration: Decoration) => decoration.spec as DecorationSpec;
+  const rightById = new Map(right.map((decoration) => [getSpec(decoration).threadId, decoration]));
+  return (
+    left.length === right.length &&
+    left.every((decoration) => {
+      const { threadId, className } = getSpec(decoration);
+      const other = rightById.get(threadId);
+      return other?.from === decoration.from && other.to === decoration.to && getSpec(other).className === className;
+    })
+  );
 }

@@ -174,7 +174,10 @@ export function expandToGraphemes(doc: Node, from: number, to: number): [from: n
   const findBoundaries = (position: number): [before: number, after: number] => {
     const { textOffset } = doc.resolve(position);
     if (textOffset === 0) return [position, position];
-    const { index, segment } = graphemeSegmenter.segment(doc.nodeAt(position)!.text!).containing(textOffset)!;
+    const text = doc.nodeAt(position)!.text!;
+    // The segmenter is slow, and no two characters below the combining marks form one grapheme.
+    if (text.charCodeAt(textOffset - 1) < 0x300 && text.charCodeAt(textOffset) < 0x300) return [position, position];
+    const { index, segment } = graphemeSegmenter.segment(text).containing(textOffset)!;
     const start = position - textOffset + index;
     return [start, start === position ? position : start + segment.length];
   };

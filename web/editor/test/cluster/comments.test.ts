@@ -109,3 +109,22 @@ test("a downloaded Word file has private comments only on request", async ({ sce
     expect(new URL((await request).url()).searchParams.get("comments")).toBe(includesPrivate ? "all" : "shared");
   }
 });
+
+test("the panel shows 100 threads at a time, and keeps an unsaved reply on every page", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start(`${"word ".repeat(102)}\n`);
+  for (let index = 0; index < 102; index++)
+    await remote.comments.addThread({ start: index * 5, end: index * 5 + 4, text: `Comment ${index}` });
+  const panel = editor.page.locator(".comment-panel");
+  if (await panel.isHidden()) await editor.page.getByRole("button", { name: "Comments", exact: true }).click();
+
+  await editor.clickButton("Later comments");
+  await expectComments(editor, ["Comment 100", "Comment 101"]);
+  await panel.getByRole("button", { name: "Reply" }).last().click();
+  await editor.type("Unsaved");
+  await editor.select(1, 1);
+
+  await expectComments(
+    editor,
+    [...Array(100).keys(), 101].map((index) => `Comment ${index}`),
+  );
+});

@@ -85,11 +85,17 @@ final class DocxComments {
         if (threads.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return CommentRoutes.commitChange(
+        return storeThreads(call, seq, CompletableFuture.completedFuture(threads));
+    }
+
+    static CompletableFuture<Void> storeThreads(
+            ApiCall call, long seq, CompletableFuture<List<CommentThread>> pendingThreads) {
+        return pendingThreads
+                .thenCompose(threads -> CommentRoutes.commitChange(
                         call,
                         new CommentChange.Import(
                                 new ThreadList(seq, threads),
-                                call.getGrant().role().compareTo(Role.EDITOR) >= 0))
+                                call.getGrant().role().compareTo(Role.EDITOR) >= 0)))
                 .handle((response, failure) -> {
                     if (failure == null) {
                         return null;

@@ -4,12 +4,14 @@ import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.DocxImport;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Omissions;
+import dev.lattice.docx.compare.CommentRanges;
 import dev.lattice.docx.compare.DraftComparison;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Sha256;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +25,18 @@ final class ReturnedDraftRoutes {
                     Role.SUGGESTER,
                     DocumentRoutes.MAX_CREATE_BODY_BYTES,
                     ReturnedDraftRoutes::importDraft)
-            .withQueryParameters("seq"));
+            .withQueryParameters("seq", DocxComments.PARAMETER));
 
-    /** @param request identifies the comparison, so that a repetition applies once */
-    private record Comparison(byte[] request, DraftComparison.Result result, Omissions omissions) {}
+    /**
+     * @param request identifies the comparison, so that a repetition applies once
+     * @param threads with their ranges in {@code fileContent}
+     */
+    private record Comparison(
+            byte[] request,
+            DraftComparison.Result result,
+            Omissions omissions,
+            byte[] fileContent,
+            List<CommentThread> threads) {}
 
     private ReturnedDraftRoutes() {}
 
@@ -43,12 +53,32 @@ final class ReturnedDraftRoutes {
                                 body, meter, memory -> compareFile(call, isSuggester, sent, names, body, memory)))))
                 .thenCompose(comparison -> SuggestionRoutes.submitDerivedEdit(
                                 call, comparison.request, sentSeq, comparison.result.edit())
+                        .thenCompose(committed ->
+                                importThreads(call, committed.seq(), comparison).thenApply(stored -> committed))
                         .thenApply(committed -> ApiResponse.createJson(200, json -> {
                             json.writeNumberField("seq", committed.seq());
                             json.writeNumberField("trackedCount", comparison.result.trackedCount());
                             json.writeNumberField("untrackedCount", comparison.result.untrackedCount());
                             DocxRoutes.writeOmissions(json, comparison.omissions.getCounts());
                         })));
+    }
+
+    private static CompletableFuture<Void> importThreads(ApiCall call, long seq, Comparison comparison) {
+        if (comparison.threads.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return DocxComments.storeThreads(
+                call,
+                seq,
+                HistoryRoutes.readVersion(call, seq)
+                        .thenCompose(version -> call.parseBodyMetered((body, meter) -> DocxRoutes.runMetered(
+                                body,
+                                meter,
+                                memory -> CommentRanges.mapThreads(
+                                        comparison.threads,
+                                        DeltaCodec.decode(comparison.fileContent),
+                                        DeltaCodec.decode(version.chunks().joinChunks()),
+                                        memory)))));
     }
 
     /** The suggestions would confirm a guess of an earlier version's text. */
@@ -74,7 +104,9 @@ final class ReturnedDraftRoutes {
                 .writeBytes(Sha256.createDigest().digest(content))
                 .toByteArray();
         var omissions = new Omissions();
-        file.listOmissionsWithout(file.threads())
+        DocxComments.Selection selection = DocxComments.selectThreads(call, file);
+        selection
+                .omissions()
                 .forEach((omission, count) -> omissions.addOmissions(omission, omission.hidesChanges() ? count : 0));
         var options = new DraftComparison.Options(
                 SuggestionRoutes.deriveSuggestionId(request), names, author -> isSuggester ? user : author);
@@ -86,6 +118,8 @@ final class ReturnedDraftRoutes {
                         options,
                         meter,
                         omissions),
-                omissions);
+                omissions,
+                content,
+                selection.threads());
     }
 }
