@@ -27,8 +27,8 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -63,7 +63,7 @@ final class SuggestionRoutes {
 
     /** The suggestions {@code ids}, or all, as version {@code seq} has them. */
     private static final class Selection {
-        final SortedSet<String> ids = new TreeSet<>();
+        final NavigableSet<String> ids = new TreeSet<>();
         long seq;
         boolean selectsAll;
     }
