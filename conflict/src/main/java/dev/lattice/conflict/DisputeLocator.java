@@ -73,15 +73,14 @@ final class DisputeLocator {
             if (count + 2L * edit.changes.size() > 2 * MAX_RANGE_COUNT) {
                 return List.of();
             }
-            int firstIndex = edit.delta.getStartIndex();
-            int endIndex = edit.delta.getBaseLength();
-            int lengthChange = edit.delta.getLengthChange();
-            for (int index = 0; index < count; index++) {
-                if (moved[index] > endIndex) {
-                    moved[index] += lengthChange;
-                } else if (moved[index] >= firstIndex) {
-                    // The range covers all of the entry, which is cheaper than a transformation.
-                    moved[index] = index % 2 == 0 ? firstIndex : endIndex + lengthChange;
+            for (ChangeSpan span : ChangeSpan.listSpans(edit.delta)) {
+                for (int index = 0; index < count; index++) {
+                    if (moved[index] > span.baseEnd()) {
+                        moved[index] += span.lengthChange();
+                    } else if (moved[index] >= span.start()) {
+                        // The range covers all of the span, which is cheaper than a transformation.
+                        moved[index] = index % 2 == 0 ? span.start() : span.baseEnd() + span.lengthChange();
+                    }
                 }
             }
             for (Change change : edit.addsDispute ? edit.changes : List.<Change>of()) {

@@ -55,7 +55,15 @@ public final class RecentRanges<C> {
 
     /** Returns whether another client's entry after {@code seenSeq} may touch a character that the next entry, {@code delta}, touches. */
     public boolean hasNearChange(C client, long seenSeq, Delta delta) {
-        return !hasEntriesAfter(seenSeq) || findNearRange(client, seenSeq, delta, 0) >= 0;
+        if (!hasEntriesAfter(seenSeq)) {
+            return true;
+        }
+        for (ChangeSpan span : ChangeSpan.listSpans(delta)) {
+            if (findNearRange(client, seenSeq, span, 0) >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasEntriesAfter(long seq) {
@@ -65,17 +73,19 @@ public final class RecentRanges<C> {
     /** Returns the entries that {@link #hasNearChange} has found, if this {@link #hasEntriesAfter} {@code seenSeq}. */
     List<Entries<C>> listNearEntries(C client, long seenSeq, Delta delta) {
         List<Entries<C>> near = new ArrayList<>(0);
-        for (int index = findNearRange(client, seenSeq, delta, 0);
-                index >= 0;
-                index = findNearRange(client, seenSeq, delta, index + 1)) {
-            near.add(entries.get(index));
+        for (ChangeSpan span : ChangeSpan.listSpans(delta)) {
+            for (int index = findNearRange(client, seenSeq, span, 0);
+                    index >= 0;
+                    index = findNearRange(client, seenSeq, span, index + 1)) {
+                near.add(entries.get(index));
+            }
         }
         return near;
     }
 
-    private int findNearRange(C client, long seenSeq, Delta delta, int firstIndex) {
-        int start = delta.getStartIndex();
-        int end = delta.getBaseLength();
+    private int findNearRange(C client, long seenSeq, ChangeSpan span, int firstIndex) {
+        int start = span.start();
+        int end = span.baseEnd();
         for (int index = firstIndex, count = entries.size(); index < count; index++) {
             if (intersects(index, start, end)
                     && lastSeqs[index] > seenSeq
@@ -97,9 +107,15 @@ public final class RecentRanges<C> {
         if (delta.isEmpty()) {
             return;
         }
-        int start = delta.getStartIndex();
-        int baseEnd = delta.getBaseLength();
-        int lengthChange = delta.getLengthChange();
+        for (ChangeSpan span : ChangeSpan.listSpans(delta)) {
+            addSpan(client, seq, span, maxCount);
+        }
+    }
+
+    private void addSpan(C client, long seq, ChangeSpan span, int maxCount) {
+        int start = span.start();
+        int baseEnd = span.baseEnd();
+        int lengthChange = span.lengthChange();
         int end = baseEnd + lengthChange;
         int joinedIndex = -1;
         int clientHash = client.hashCode();
@@ -110,7 +126,7 @@ public final class RecentRanges<C> {
                 ends[index] += shift;
                 continue;
             }
-            // The range covers all of the entry, which is cheaper than a transformation.
+            // The range covers all of the span, which is cheaper than a transformation.
             starts[index] = Math.min(starts[index], start);
             ends[index] = Math.max(ends[index], baseEnd) + lengthChange;
             if (clientHashes[index] == clientHash

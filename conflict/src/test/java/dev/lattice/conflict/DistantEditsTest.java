@@ -22,6 +22,22 @@ class DistantEditsTest {
     }
 
     @Test
+    void findsTheSameDisputesAmongEditsThatAreComposedAcrossJumps() {
+        long composedCount = 0;
+        for (long seed = 0; seed < 6; seed++) {
+            Window window =
+                    checkTwice(Room.createLaggingLog(seed, 12, 8000, 10)).get(0).window;
+            composedCount += IntStream.rangeClosed(2, (int) window.getHeadSeq())
+                    .mapToObj(window::getEdit)
+                    .filter(edit ->
+                            edit.isDistant && ChangeSpan.listSpans(edit.delta).size() > 1)
+                    .count();
+        }
+
+        assertThat(composedCount).isGreaterThan(10);
+    }
+
+    @Test
     void findsTheSameDisputesInSchedulesWithDistantLines() {
         long distantCount = ScheduleTest.listSeeds()
                 .map(seed -> {

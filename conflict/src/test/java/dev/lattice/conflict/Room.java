@@ -39,6 +39,31 @@ final class Room {
         return owner.log;
     }
 
+    /** Each typist has one edit in flight for up to a second, and jumps before every eighth key, so many edits have distant changes. */
+    static MemoryLog createLaggingLog(long seed, int typistCount, int characterCount, int durationSeconds) {
+        var random = new SplittableRandom(seed);
+        var owner = new SimulatedOwner(Schedule.drawText(random, characterCount / 280, 60));
+        owner.isChecked = false;
+        List<SimulatedEditor> editors = new ArrayList<>();
+        for (int index = 0; index < typistCount; index++) {
+            editors.add(new SimulatedEditor(owner, "user" + index));
+            editors.get(index).client.delayMillis = random.nextInt(100, 500);
+            editors.get(index).client.windowSize = 1;
+        }
+        while (owner.nowMillis < durationSeconds * 1000L) {
+            Schedule.advanceTime(owner, editors, 50);
+            for (SimulatedEditor editor : editors) {
+                if (owner.nowMillis == 50 || random.nextInt(32) == 0) {
+                    editor.moveCaret(random.nextInt(editor.getText().length()));
+                }
+                if (random.nextInt(4) == 0) {
+                    pressKey(editor, random, false);
+                }
+            }
+        }
+        return owner.log;
+    }
+
     private static void pressKey(SimulatedEditor editor, SplittableRandom random, boolean hasGrown) {
         int kind = random.nextInt(10);
         if (kind == 0) {

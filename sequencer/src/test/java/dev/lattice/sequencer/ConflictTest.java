@@ -250,6 +250,22 @@ class ConflictTest {
     }
 
     @Test
+    void checksNoTypistBetweenTheChangesOfAComposedEdit() {
+        var fixture = new ConflictFixture("word ".repeat(400));
+        Delta composed =
+                Delta.builder().retain(100).insert("a").retain(1800).insert("b").build();
+        fixture.saveEdit("bob", 1, Delta.insertAt(1000, "c"), References.NONE);
+        fixture.saveEdit("alice", 1, composed, References.NONE);
+        fixture.saveEdit("carol", 1, Delta.insertAt(1400, "d"), References.NONE);
+        fixture.node.runForMillis(2000);
+        assertThat(fixture.node.getMetric("conflict.checks")).isZero();
+
+        fixture.saveEdit("dave", 1, Delta.insertAt(1900, "e"), References.NONE);
+
+        assertThat(fixture.readMarkedText()).contains("<beword>");
+    }
+
+    @Test
     void defersChecksBehindLoadsUnlessARequestWaits() {
         var fixture = new ConflictFixture("Pay 250 now");
         fixture.replaceText("alice", 1, "now[]", ".");

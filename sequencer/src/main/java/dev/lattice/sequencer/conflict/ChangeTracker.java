@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.conflict.ChangeSpan;
 import dev.lattice.conflict.OpenConflict;
 import dev.lattice.ot.Delta;
 import java.util.Arrays;
@@ -34,12 +35,18 @@ final class ChangeTracker {
     }
 
     void addEntry(Delta delta) {
-        int firstIndex = delta.getStartIndex() - margin;
-        int endIndex = delta.getBaseLength() + margin;
-        for (int index = 0; index < starts.length && !delta.isEmpty(); index++) {
+        if (starts.length > 0 && !delta.isEmpty()) {
+            ChangeSpan.listSpans(delta).forEach(this::addSpan);
+        }
+    }
+
+    private void addSpan(ChangeSpan span) {
+        int firstIndex = span.start() - margin;
+        int endIndex = span.baseEnd() + margin;
+        for (int index = 0; index < starts.length; index++) {
             OpenConflict conflict = conflicts.get(index);
             if (endIndex < starts[index]) {
-                starts[index] += delta.getLengthChange();
+                starts[index] += span.lengthChange();
             } else if (starts[index] != TOUCHED && firstIndex <= starts[index] + conflict.end() - conflict.start()) {
                 starts[index] = TOUCHED;
                 hasTouchedConflict = true;
