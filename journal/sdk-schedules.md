@@ -157,7 +157,9 @@ Two causes were facts that the owner guessed, and that an edit now declares with
 | 8011884 | A restore counted as the paste of text that a tab of its user had concurrently deleted | A restore is no paste |
 | 5313301 | Another user's text counted as seen once an undo had brought it back | It is as new as before |
 | 5102241 | Text was moved and deleted, then chosen at its old position, and then deleted by an offline user | A deletion also looks for a choice at the text's first position |
-| 2302812 | A returning newline made a word of unseen text | Only a word with returning characters may end at unseen text |
+| 9006400 | After a Backspace, the SDK kept its caret before a remote insert, and the editor's went after it. The next key so declared no lost neighbor | The SDK moves it as the editor does |
+| 9103556 | A pending key stood between a choice and the character that followed the cut | The choice also names the next saved character |
+| 2302812, 9106905 | A returning newline made a word of unseen text, or an undo returned a word between unseen line breaks | Only a word with pasted characters may end at unseen text |
 
 In these, the oracle asked for more than the guarantee:
 

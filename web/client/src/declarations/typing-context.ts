@@ -11,6 +11,8 @@ interface Run {
   start: number;
   end: number;
   readonly seenSeq: number;
+  /** Whether its last key inserted text. Only then does the caret stay before another user's insert. */
+  readonly hasInserted: boolean;
   readonly firstKeyMillis: number;
   readonly lastKeyMillis: number;
 }
@@ -45,7 +47,14 @@ export class TypingContext {
     const end = edit.index + edit.baseLength + edit.lengthChange;
     this.#caretIndex = end;
     if (seenSeq !== null && isOneHunk(edit))
-      this.#run = { start: edit.index, end, seenSeq, firstKeyMillis, lastKeyMillis: nowMillis };
+      this.#run = {
+        start: edit.index,
+        end,
+        seenSeq,
+        hasInserted: end > edit.index,
+        firstKeyMillis,
+        lastKeyMillis: nowMillis,
+      };
   }
 
   moveCaret(index: number): void {
@@ -61,7 +70,7 @@ export class TypingContext {
       run.end = edit.transformPosition(run.end, false);
     }
     if (caretIndex === null) return;
-    this.#caretIndex = edit.transformPosition(caretIndex, run !== null);
+    this.#caretIndex = edit.transformPosition(caretIndex, run?.hasInserted ?? false);
     if (caretIndex <= edit.index || caretIndex > edit.index + edit.baseLength) return;
     let offset = 0;
     for (const { start, end } of listDeletedRanges(edit)) {

@@ -68,6 +68,14 @@ it("marks the space between a typist's word and a key that was typed during a sh
   await scenario.expectMark("USD");
 });
 
+it("marks a key whose caret has left its word, which another user has cut and pasted during a run of Backspaces", async () => {
+  const scenario = await Scenario.open("Pay 2500 now\nEnd\n");
+  void scenario.typeKeys("bob", 8, "<<7", 400);
+  await scenario.cluster.advanceTime(450);
+  await scenario.runSteps(["alice cut [Pay 250 now\n]", "alice paste []End"]);
+  await scenario.expectMark("7End");
+});
+
 async function typeWithDeadKeys(aliceMillis: number, bobMillis: number): Promise<void> {
   const scenario = await Scenario.open("Terms: .\n", { latencyMillis: 120 });
   void scenario.typeKeys("alice", 7, expandKeys("le délai prévu "), aliceMillis);

@@ -2,6 +2,7 @@ package dev.lattice.conflict;
 
 import static dev.lattice.conflict.Dispute.LOST_CHANGE;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,7 +68,18 @@ final class ChosenText {
     }
 
     private void addChoice(Hunk choice, boolean isChecked) {
-        IdList successors = choice.removed.concat(IdList.fromRun(choice.screenEnds.getLastId(), 1));
+        // Keys that are still pending can stand between the wording and the character that followed the deletion.
+        int index = choice.screenIndex + choice.inserted.getLength();
+        long[] following = window.getScreen(choice.getEdit())
+                .slice(index, index + ConflictDetector.MAX_WORD_LENGTH)
+                .toArray();
+        long nextId = Arrays.stream(following)
+                .filter(id -> Window.getOriginSeq(id) <= choice.action.screenSeq())
+                .findFirst()
+                .orElse(choice.screenEnds.getLastId());
+        IdList successors = choice.removed
+                .concat(IdList.fromRun(choice.screenEnds.getLastId(), 1))
+                .concat(IdList.fromRun(nextId, 1));
         choices.updateRuns(successors, (startId, endId, old) -> choice);
         repeatedDeletions.visitRuns(isChecked ? successors : IdList.EMPTY, (startId, endId, deletion) -> {
             if (deletion != null && hasMissed(choice, deletion.getEdit())) {

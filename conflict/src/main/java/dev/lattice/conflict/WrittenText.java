@@ -291,12 +291,14 @@ final class WrittenText {
 
     /**
      * Returns whether only text that the author has not seen delimits {@code fragment}. All newlines are alike, so a triple does not tell
-     * whether its newline was seen. Inserted keys may meet such a newline, and such text may end a word that is being typed or that returns.
+     * whether its newline was seen. Inserted keys may meet such a newline, and such text may end a word that is being typed or pasted.
      */
     private boolean dependsOnUnseenText(Fragment fragment) {
         boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 ? fragment.ids().getLength() < 3 && (!hunk.getEdit().isTyping || hunk.inserted.isEmpty())
-                : !(hunk.hasReturned() && fragment.ids().overlaps(hunk.inserted))
+                : !(hunk.hasReturned()
+                                && !hunk.action.isUndo()
+                                && fragment.ids().overlaps(hunk.inserted))
                         && (!hunk.getEdit().isTyping
                                 || (hunk.inserted.isEmpty()
                                         && hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin))));
