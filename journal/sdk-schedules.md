@@ -127,7 +127,22 @@ In seed 30036729 of the Java search, a typist pasted `the` over the `of` that it
 
 ## The search for 200,000
 
-Seeds from 1,000,001 had 22 misses in 70,000 schedules, and 30,000 from 2,000,001 had six more after the first fixes. The 16,000 without one had been luck.
+The 16,000 without a miss had been luck. Each row has new seeds, and the fixes of the rows above it.
+
+| First seed | Schedules | Failovers | With a miss |
+|---|---|---|---|
+| 1,000,001 | 70,000 | 11,510 | 22 |
+| 2,000,001 | 30,000 | 4,953 | 6 |
+| 3,000,001 and 4,000,001 | 40,000 | 6,600 | 7 |
+| 5,000,001 | 60,000 | 9,775 | 8 |
+| 6,000,001 | 70,000 | 11,368 | 7 |
+| 7,000,001 and 8,000,001 | 70,000 | 11,565 | 3 |
+| 9,000,001 | 50,000 | 8,062 | 3 |
+| 10,000,001, on the final build | 10,000 | 1,614 | 0 |
+
+Four processes each took consecutive seeds, 100,000 apart. The misses include those of a few thousand schedules that were running when a search was stopped. Of the final conflicts, 23% cover no fault that the oracle knows.
+
+**Missed: 200,000 without a miss on one build.** All 56 seeds pass on the final build, but the last searches still found a new cause in about one of 20,000 schedules. Most involve an undo or a choice beside two other changes.
 
 Two causes were facts that the owner guessed, and that an edit now declares with one bit each:
 
@@ -171,5 +186,3 @@ In these, the oracle asked for more than the guarantee:
 | 1200109 | The redo of a choice has that choice's `seenSeq`: its user has read the passage |
 | 1110259, 1114715 | A key's `seenSeq` is that of its run, which a deletion can start, and has a resolution of 50 ms |
 | 1017321 | A typist writes a word on its screen that consists only of the letters of its run |
-
-At feature level 4, about 1 of 1,400 simulator schedules gives a new owner other conflicts than one detector of the whole log. See [the worker's entry](conflict-worker.md#open).

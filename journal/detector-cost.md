@@ -1,0 +1,68 @@
+# The detector's cost in a busy room
+
+**Problem.** With 300 typists in one document, the detector was the largest avoidable CPU of a sequencer, and made over half of its garbage. A conflict list took up to 700 ms. On real machines with distant clients, the owners of such rooms ran out of CPU.
+
+## Method
+
+A sequencer logged the entries and declarations of `closing-call` and `hot-room`, 61,000 each, and of `hot-room` at a round trip of 300 ms. A harness replayed them in rounds as the worker does, with the sequencer's inlining limits. It reports the thread's CPU after a warm pass, and a digest of every list, which the first four changes and the last kept equal. The others move the moment at which a window is replaced, and a checkpoint of over 2,000 runs then merges them.
+
+**Roofline.** An entry needs one rope edit for its version, one for the text, about two slices and 50 lookups: 5 to 10 µs with cache misses. A real collision reads the fragments of up to seven screens, about 40 µs. One entry in eight collides in the hot room, and nine in ten do in the closing call, where most are marked without fragments. That suggests 12 and 25 µs.
+
+## Changes
+
+Each row adds to those above it, and is one run on a machine whose load changed by a factor of two, so differences under 15% mean little.
+
+| Change | Closing call, µs | Hot room, µs | kB allocated | Other gain |
+|---|---|---|---|---|
+| Before | 115 | 65 | 96; 61 | |
+| `IdMap` has a slot for each entry, and sorted arrays instead of boxed trees | 98 | 58 | 88; 59 | Listing takes half |
+| `IdRope` is a B-tree, and a slice has its size in advance | 93 | 53 | 65; 43 | |
+| A link to the last deferred edit, instead of a walk over 10 s of each near client's keys | 59 | 43 | 60; 43 | That walk grew with lag |
+| Only new fragments become objects | 61 | 40 | 54; 38 | |
+| A replay defers an edit unless its *screen* differs from the log | | | | At 300 ms, the longest round fell from 416 to 319 ms |
+| The next window follows the entries, instead of a replay | | | | From 319 to 116 ms, and no read of storage |
+| One version in 64, one touch for a word, no map of edit IDs | | | | With the deferral, a hot room retains 1.3 kB and 21 objects for an entry, from 2.3 kB and 44 |
+| Ranges in parallel arrays, a full scan of a crowded head, one read of a hunk's text | 93 to 76 | 49 to 42 | 52; 33 | Measured in pairs, on a busier machine |
+
+Three alternating runs of the first and the last build, on a saturated machine:
+
+| Log | Build | µs for each entry | Longest round, ms |
+|---|---|---|---|
+| Closing call | Before | 128, 132, 156 | 285, 321, 413 |
+| | After | 72, 78, 92 | 96, 111, 127 |
+| Hot room | Before | 65, 71, 74 | 460, 497, 502 |
+| | After | 49, 53, 53 | 108, 129, 149 |
+
+## Wrong guesses
+
+- **That lag multiplies the cost.** At 300 ms it added 15 to 30%.
+- **That distant edits were mostly deferred.** 25 undeclared pastes in a minute each read all deferred hunks of the last 10 s, and a replay deferred none, because its first entries had unknown ranges.
+- **That the heap limit needs a replay as a fallback.** In a closing call it was reached before the next window had 10 s, so the long round remained. Such a replay would retain as much as the next window does.
+
+## On a cluster
+
+`closing-call` with 300 Java typists, and a list and a freeze every 2 s. Eight servers and the generator shared four cores, and the owner was killed after 45 s. One run of each build.
+
+| Build | Machine | Owner's cores | Lists | Freezes | Lists; freezes from 2 s after the kill |
+|---|---|---|---|---|---|
+| Without the last two changes | Busy | 0.46 | 32 to 136 ms | 59 to 209 ms | 47 to 144; 111 to 157 ms |
+| Final | Saturated | 0.43 | 45 to 186 ms | 48 to 321 ms | 73 to 286; 178 to 311 ms |
+
+**Missed: 0.4 cores, 200 ms for every answer, and the roofline by a factor of three to four.** In a profile of the first build, checks took 50% of the owner's samples, its event loop 23% and collections 17%. Within the checks, fragments take 17%, collisions 13%, hunks 10% and checkpoints 10%, and no method has over 8%.
+
+What remains is structural: each key is a run of its own, so every slice and lookup of typed text costs by the character. IDs that number a *client's* characters would make a typed word one run. Every rule reads an ID's entry from its high bits, so that was not tried.
+
+## False marks
+
+Of 2,076 final conflicts in 3,000 schedules of the Java oracle, 476 cover no fault that it knows.
+
+| Rule that marked them | Count |
+|---|---|
+| Words and triples, which includes those beside a deletion that had only just appeared | 176 |
+| A format against an insert or a move | 71 |
+| A number against its unit | 55 |
+| A replacement of what another user changed, or a key that has lost its neighbor | 47 |
+| A deletion against an undeclared move, or of returned text | 45 |
+| Several, or others | 82 |
+
+**Not reduced.** The rules for numbers, replacements and new deletions mark what the oracle [cannot see](declared-edits.md#the-rule), and the search still finds rare misses in words and triples, so none was loosened.
