@@ -57,3 +57,15 @@ A thin C generator that only inserts, without presence, against a default local 
 ## Open
 
 Conflict checks remain the largest part: incremental listings, and windows of fewer objects. Coordinators spend half of their 0.13 cores on probing each other over HTTP.
+
+## A second pass
+
+**Missed: one core at a quarter of the peak.** On 32 idle cores, the three sequencers took 2.46 cores: event loops 0.76, read threads 0.76, collectors 0.38, compilers 0.20, applies 0.14 and journals 0.12. The detector was 0.56 of the read threads, and made 2.1 of every 3.6 GB.
+Its reads of storage were not the cost. The loop's profile is flat: a submit is 10 µs, a commit 6, and sends and receives 9.
+
+| Change | Gain by itself |
+|---|---|
+| The archiver's poll gets the last applied batch by a point read | 664 samples of 27,000 to under 110. Its seek read a block of every table file |
+| A participant's encoding is kept until it changes | Lists for newcomers: 324 samples to 188 |
+| The overlay keeps an edit's payload, which the log holds anyway, instead of up to six objects | **None measurable.** With 15,000 plain edits/s, the collectors took 0.033 and 0.037 cores before, and 0.040 and 0.061 after, on a busy machine. The guess that unapplied edits are what a pause copies was wrong: it is the detectors' windows. It stays for its smaller heap |
+| Four collector threads, 256 MB young and a tenuring threshold of 1 | Rejected: 0.30 cores of pauses and 0.14 of marking instead of 0.38, with pauses of 28 ms instead of 10 |

@@ -21,3 +21,13 @@ A match therefore still replays as far as before.
 ## A rule that depended on the window
 
 Simulator seed 110201877 gave one conflict another ID than a single detector, with and without these changes. A key extended a passage if its left neighbor was its client's own text of any age, which a short window cannot know. The rule now takes only entries after the key's `seenSeq`.
+
+## Checks that grew with lag
+
+On real machines, the read threads doubled their CPU at an equal edit rate once commits took 300 ms. In a local run of three typists per document, 15% of the entries were checked at a p99 of 440 ms and 5% at 230 ms, although 1.5% are near another typist.
+
+A trace showed one cause. A lagging client composes its keys, also across a jump of its caret. `RecentRanges` took all text between the two changes for changed, and widened every other range in it, so no edit there was distant until `seenSeq` had passed.
+`ChangeSpan` now splits such an entry, for the owner's filter, the detector, the listing and the announcements. `DistantEditsTest` compares that with a checker that defers nothing; 450 further seeds agreed.
+Recorded rooms without such entries give the same conflicts at the same cost, so the detector's cost there has other causes: a run of keys keeps its first `seenSeq`, and 99.8% of a hot room's entries need a check.
+
+A round for which no request waits is also postponed while loads are queued, or half of the small reads' permits are taken.
