@@ -79,6 +79,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [overload](overload.md) | A saturated gateway that accepted nobody, rolling restarts, and slow readers in the kernel |
 | [overload-recovery](overload-recovery.md) | Recovery from overloads, evictions under bulk work, and repeats of unexplained runs |
 | [load-balancers](load-balancers.md) | nginx and HAProxy configurations that notice a paused gateway |
+| [listing-and-change-feed](listing-and-change-feed.md) | Listing and a change feed without a stored index; cursors for 8,192 shards |
+| [holds-and-audit](holds-and-audit.md) | Legal holds, audit records and conditional writes |
 | [http-streams](http-streams.md) | A transport for proxies that block WebSockets |
 
 ## Clients and editor
@@ -94,6 +96,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [transfers-and-late-edits](transfers-and-late-edits.md) | One path for late edits, one size for small ones, and why transfers in parts stay separate |
 | [slow-links](slow-links.md) | Transfers that time out by progress, and late edits |
 | [comparing-gateways](comparing-gateways.md) | Clients that move to a faster gateway |
+| [concurrent-opens](concurrent-opens.md) | Opening many documents at once without falling back to HTTP streams |
 | [gateway-selection](gateway-selection.md) | A lost zone and its return: one ranked list, staggered attempts, browsers; a gateway's wrong clock |
 | [conflict-detection](conflict-detection.md) | The detector in the SDK of 0.2.0, since replaced |
 | [conflict-checks](conflict-checks.md) | Comparing real versions on the owner: originals, wordings and marks |

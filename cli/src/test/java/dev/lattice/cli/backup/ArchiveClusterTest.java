@@ -118,7 +118,13 @@ class ArchiveClusterTest {
             waitUntilArchived(source);
             source.submitEdit("contract", "a", 2, 2, "[{\"delete\":10}]");
             source.sendRequest("POST", "contract/freeze", "{\"seq\":3}");
+            source.sendRequest("PUT", "contract/hold", "");
             source.sendRequest("DELETE", "erased", "");
+            String changesPath = "/v1/changes?cursor="
+                    + source.sendRequest("GET", "/v1/changes", "")
+                            .body()
+                            .get("cursor")
+                            .asText();
             source.runAdmin("restore", archive, "--time", time, "--document", "erased")
                     .assertFailure("was deleted");
             waitUntilArchived(source);
@@ -128,6 +134,8 @@ class ArchiveClusterTest {
             source.runAdmin(arguments).assertSuccess("An earlier command has restored");
             assertThat(source.readText("contract")).isEqualTo("\n");
             assertThat(source.readText("contract-restored-2")).isEqualTo("1. Pay 100\n");
+            assertThat(source.sendRequest("GET", changesPath, "").body().findValuesAsText("id"))
+                    .containsExactly("contract-restored-2");
             assertThat(source.sendRequest("GET", "contract-restored-2/versions", "")
                             .body()
                             .findValuesAsText("name"))
@@ -142,6 +150,16 @@ class ArchiveClusterTest {
             assertThat(result.output()).contains("Document contract lacks the freeze by tester");
             assertThat(target.readText("contract")).isEqualTo("1. Pay 100\n");
             assertThat(target.sendRequest("GET", "erased", "").status()).isEqualTo(410);
+            assertThat(target.sendRequest("DELETE", "contract", "")
+                            .body()
+                            .path("code")
+                            .asText())
+                    .isEqualTo("document_held");
+            assertThat(target.sendRequest("GET", changesPath, "")
+                            .body()
+                            .path("code")
+                            .asText())
+                    .isEqualTo("cursor_expired");
 
             source.createDocument("lost", "{\"text\":\"Later\"}");
             waitUntilArchived(source);
