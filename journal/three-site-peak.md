@@ -38,3 +38,41 @@ Storing the 402,000 contracts took 427 s, with the sequencers a quarter busy. Th
 
 The question: with the fixes for those findings, does the peak stay near the floor on such machines, and do two sites carry it alone? One machine can show neither.
 The sequencers get 4 cores each, and the gateways are 37, which is again 150 cores.
+The servers ran `995dcaa5`. I replaced two sequencer machines beforehand and left out 10 of 52 load machines, for stolen CPU. In the steady run, the hosts still withheld 9% of the median sequencer's and gateway's time, 49% of one sequencer's, and over 50% of four gateways'.
+
+| Run | Worst p50, ms | Worst p99, ms | With the first seconds | Cores of sequencers; of gateways | Valid |
+|---|---|---|---|---|---|
+| [The peak](../bench/results/cluster/three-sites-fixed.txt) | 179 | **538** | **591** | 9.9; 18.2 | No: the generators lagged by 31 ms |
+| [The floor](../bench/results/cluster/three-sites-fixed-floor.txt), two minutes later | 143 | **722** | **558** | | Yes |
+| [A site is cut off for 90 of 170 s](../bench/results/cluster/three-sites-lost-site.txt), seed 300118453 | 237 | **840** | **819** | 10.5; 12.7 on two sites | No: 38 ms |
+
+**The collapse is gone, and the target is missed.** The steady run lost no connection and kept promises 1 to 4. Its p99 is below the floor's, whose relays cannot leave a slow machine, and its median is 36 ms above.
+The fixes, the fourth core and other hosts came together, so these runs do not separate their gains.
+
+| Stage of a keystroke | Limit, ms | Mean | p99 | Mean on two sites |
+|---|---|---|---|---|
+| The client's link, both ways | 80 | 101 | 343 | 97 |
+| To the owner and back | 0 to 15 | 31 | 191 | 46 |
+| Commit | 16 | 48 | 182 | 118 |
+| The gateway's batching and writes | 1 | 10 | 87 | 7 |
+
+- The servers used 28.5 of their 150 cores, or 475 µs per keystroke, and their tunnels 26 more. Sequencers were 46% idle. About 67 MB/s crossed between the sites.
+- **I was wrong that packets were no longer a limit.** The collapsed runs had sent few because they committed slowly. With quick commits a gateway moved 43,000 packets/s, or 25 per keystroke, which is at this network's knee.
+  The commit across sites had used up the gateway's batching delay, so it flushed at every commit.
+- Sequencers were evicted four times, instead of 16 or more in turn. One such takeover still read about a million entries from storage.
+
+### The lost site
+
+Nothing was lost, and two sites carried the peak. In the median second, the hot rooms' p99 was 291 ms before the cut, 598 ms on two sites, and 893 ms in the 20 s after the return.
+
+| Figure | Target | Measured |
+|---|---|---|
+| Longest pause of a typist | 4 s | **7.4 s** |
+| Of a reader | 8 s | **10.4 s,** which breaks promise 4 |
+| Worst second of the return | 200 ms | **1,987 ms** |
+
+112,000 idle clients noticed the cut after 5.5 s, and reconnected within 5 s. A resume then took 1.8 s at the median, and up to 7.7 s. The return's handovers read 9 million entries from storage in 15 s.
+
+## Not run
+
+2 million contracts, an outage of 12 minutes, agents, a rolling restart, single faults and a restore. No layout can keep promise 5 on machines whose floor breaks it, so I did not search for the smallest.
