@@ -161,6 +161,16 @@ class TrackedChangesTest {
     }
 
     @Test
+    void ignoresAnEmptyCellThatFillsAGap() {
+        Delta sent = CONTRACT.compose(Delta.insertAt(61, "\n", Attributes.of("cell", "t/b/x")));
+        Delta returned = sent.compose(Delta.insertAt(62, "\n", Attributes.of("cell", "t/b/y")));
+        Delta imported = decodeContent(TestFile.importExport(returned));
+
+        assertThat(imported.getInsertedLength()).isEqualTo(sent.getInsertedLength() + 1);
+        assertThat(compareDrafts(sent, returned, author -> author).edit()).isEqualTo(Delta.EMPTY);
+    }
+
+    @Test
     void suggestsAReferenceWhoseTargetHasChanged() {
         Delta returned = CONTRACT.compose(Delta.builder()
                 .retain(24)

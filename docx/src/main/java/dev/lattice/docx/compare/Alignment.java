@@ -46,7 +46,8 @@ final class Alignment {
     /** The sent IDs of tables, rows and columns, by the keys of {@link #listCellKeys}. */
     private final Map<String, String> cellIds = new HashMap<>();
 
-    private final Set<String> pairedCellKeys = new HashSet<>();
+    private final Set<String> pairedSentKeys = new HashSet<>();
+    private final Set<String> pairedReturnedKeys = new HashSet<>();
 
     /** @param idPrefix starts the IDs of new tables, rows, columns and notes */
     Alignment(Draft sent, Draft returned, Map<String, String> authorNames, String idPrefix, MemoryMeter meter) {
@@ -99,6 +100,19 @@ final class Alignment {
             }
         }
         return result;
+    }
+
+    /** Returns whether the returned character is an empty cell in a sent row and column. LibreOffice fills the gaps of a grid with those. */
+    boolean fillsGap(int index) {
+        String path = returned.attributes[index].getString("cell");
+        IntPredicate isInCell = other -> other < returned.text.length()
+                && returned.attributes[returned.findNewlineIndex(other)]
+                        .getString("cell")
+                        .equals(path);
+        if (path.isEmpty() || index == 0 || isInCell.test(index - 1) || isInCell.test(index + 1)) {
+            return false;
+        }
+        return pairedReturnedKeys.containsAll(listCellKeys(path));
     }
 
     /** Returns the sent bookmark on the line that the returned {@code reference} names. */
@@ -191,13 +205,14 @@ final class Alignment {
         }
         for (int index = 0; index < sentIds.length; index++) {
             String pairedId = cellIds.get(returnedKeys.get(index));
-            if (pairedId == null ? pairedCellKeys.contains(sentKeys.get(index)) : !pairedId.equals(sentIds[index])) {
+            if (pairedId == null ? pairedSentKeys.contains(sentKeys.get(index)) : !pairedId.equals(sentIds[index])) {
                 return false;
             }
         }
         for (int index = 0; index < sentIds.length; index++) {
             cellIds.put(returnedKeys.get(index), sentIds[index]);
-            pairedCellKeys.add(sentKeys.get(index));
+            pairedSentKeys.add(sentKeys.get(index));
+            pairedReturnedKeys.add(returnedKeys.get(index));
         }
         return true;
     }

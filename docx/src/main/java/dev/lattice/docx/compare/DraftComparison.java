@@ -100,7 +100,9 @@ public final class DraftComparison {
         for (int index : returned.getStory(returnedId)) {
             int sentIndex = alignment.sentIndexes[index];
             if (sentIndex == NO_MATCH) {
-                unmatched.add(index);
+                if (returned.attributes[index].hasSuggestion() || !alignment.fillsGap(index)) {
+                    unmatched.add(index);
+                }
                 continue;
             }
             while (sentStory[position] < sentIndex) {
