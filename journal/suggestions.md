@@ -43,3 +43,28 @@ An import names lists, styles, tables, notes and bookmarks anew, and their count
 
 - Chromium counts the caret of a composition from the start of the selection that it replaces. With the struck text before the composition, the next key landed inside `25|0`. A composition therefore precedes the text that it replaces.
 - The redline took `250` and its suggested replacement for the word `250300`, and so did the outline and the search.
+
+## Measurements
+
+`bench hot-room` and `hot-room-suggesting` alternately, 20 s after 10 s of warm-up. The cluster and the generator shared four cores of a host with a load average near 100, so runs with `*` were invalid for the generator's lag.
+
+| Seed | p99, plain (ms) | p99, suggesting | Servers' cores, plain | Suggesting |
+|---|---|---|---|---|
+| 1 | 54 | 72* | 1.03 | 1.09 |
+| 2 | 99* | 81* | 1.10 | 1.14 |
+| 3 | 34 | 72 | 1.10 | 1.17 |
+| 4 | 48 | 44 | 1.10 | 1.19 |
+| 5 | 103* | 125* | 0.87 | 1.11 |
+
+The CPU is 4 to 8% higher, except in the last pair. The p99 varies threefold between plain runs, so these runs neither show nor refute the target of 20%.
+A suggested backspace is a format, after which the owner used to flush every typist's buffered keys to read one character. It now reads that range through the buffers; this was not measured by itself.
+
+Eight public contracts got 30 suggestions each, were exported, saved again by LibreOffice and imported as returned drafts. No suggestion came back as a new tracked change, and the unchanged exports gave no suggestion at all.
+LibreOffice's files gave none for four contracts, and 1, 1, 27 and 29 untracked ones for the others. It had filled the gaps of a table with 27 empty cells, which are now ignored, and changed the underlining of a table of contents. It also writes a table style's formats into each cell.
+
+| On the same busy cores, once each (ms) | 241,000 characters, 512 changes | 2,415,000 characters, 3,002 changes |
+|---|---|---|
+| Import of a returned draft, tracked; untracked | 603; 595 | 3,185; 3,072 |
+| Redline as DOCX | 708 | 1,268 |
+| Accept all: HTTP; SDK | 728; 199 | 227; 305 |
+| A suggestion's first key in the SDK, which counts the document's formats; the next | 3; 1 | 17; 1 |

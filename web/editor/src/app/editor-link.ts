@@ -68,7 +68,7 @@ function readStoredToken(): string | null {
 }
 
 /** Returns null if the user has blocked the site's storage. */
-function accessSessionStorage<Result>(access: (storage: Storage) => Result): Result | null {
+export function accessSessionStorage<Result>(access: (storage: Storage) => Result): Result | null {
   try {
     return access(sessionStorage);
   } catch {

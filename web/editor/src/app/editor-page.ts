@@ -17,6 +17,7 @@ import { SearchPanel } from "../search/search-panel.js";
 import type { EditorContext } from "./context.js";
 import { createButton, createElement } from "./dom.js";
 import { reportRefusedEdit, reportUnsavedEdits } from "./edit-notices.js";
+import { accessSessionStorage } from "./editor-link.js";
 import logoUrl from "./logo.svg";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
@@ -67,10 +68,23 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
   document.body.replaceChildren(header, toolbar, searchPanel.element, notices.element, workspace);
   reportUnsavedEdits(context);
   reportRestores(context);
+  rememberSuggestionMode(context);
   keepFocusInText(binding.view);
   confineCopyToDocument(binding.view, historyPanel.preview);
   binding.view.focus();
   return context;
+}
+
+/** Otherwise a reload would silently turn the next keys into direct edits. */
+function rememberSuggestionMode({ binding, liveDocument }: EditorContext): void {
+  const key = `lattice-suggests:${liveDocument.id}`;
+  let isSuggesting = accessSessionStorage((storage) => storage.getItem(key)) === "true";
+  if (isSuggesting) binding.isSuggesting = true;
+  binding.onUpdate(() => {
+    if (binding.isSuggesting === isSuggesting) return;
+    ({ isSuggesting } = binding);
+    accessSessionStorage((storage) => storage.setItem(key, String(isSuggesting)));
+  });
 }
 
 function createHeader(context: EditorContext, panelButtons: readonly HTMLElement[]): HTMLElement {

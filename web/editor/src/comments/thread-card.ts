@@ -7,6 +7,7 @@ import { createElement, createIcon } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
 import { formatTime } from "../history/version-label.js";
 import { CommentForm } from "./comment-form.js";
+import { formatQuote } from "../suggestions/screen-suggestions.js";
 
 const MAX_QUOTE_LENGTH = 160;
 
@@ -15,7 +16,7 @@ export function canComment({ role, frozenSeq, error }: LatticeDocument): boolean
 }
 
 export function readQuote(liveDocument: LatticeDocument, start: number, end: number): string {
-  const text = liveDocument.getText(start, Math.min(end, start + MAX_QUOTE_LENGTH));
+  const text = formatQuote(liveDocument.getContents(start, Math.min(end, start + MAX_QUOTE_LENGTH)).ops);
   return end - start > MAX_QUOTE_LENGTH ? `${text.replace(/[\ud800-\udbff]$/, "")}…` : text;
 }
 

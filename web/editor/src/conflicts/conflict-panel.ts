@@ -6,6 +6,7 @@ import { findScreenPosition } from "../binding/screen-positions.js";
 import { showKeepAllDialog } from "./keep-all-dialog.js";
 import { renderPassage } from "./passage-view.js";
 import { describeUsers, UserNames } from "./user-names.js";
+import { formatQuote } from "../suggestions/screen-suggestions.js";
 
 const REFRESH_INTERVAL_MILLIS = 250;
 /** A conflict cannot be resolved sooner after it appears, because that click was meant for what the panel showed before. */
@@ -104,10 +105,10 @@ class ConflictPanel {
     // The rows are reused, so that a button survives from the press of a mouse button to its release.
     const rows = this.#wordings.children;
     while (rows.length > conflict.wordings.length) rows[rows.length - 1]!.remove();
-    for (const [index, { user, text }] of conflict.wordings.entries()) {
+    for (const [index, { user, text, content }] of conflict.wordings.entries()) {
       const row = rows[index] ?? this.#wordings.appendChild(this.#createWordingRow(index));
       setText(row.querySelector("span")!, `${this.#userNames.getName(user)} ${text === "" ? "deleted it" : "wrote"}`);
-      setText(row.querySelector("q")!, text);
+      setText(row.querySelector("q")!, formatQuote(content.ops));
       row.querySelector("button")!.disabled = !isResolvable;
     }
   }

@@ -31,3 +31,14 @@ export function readProposedText(line: Node): string {
     .map(({ marks, textContent }) => (isSuggestedDeletion(getMarkAttributes(marks)) ? "" : textContent))
     .join("");
 }
+
+/** Returns the text of `runs`, with the plain-text notation for suggested deletions. */
+export function formatQuote(runs: readonly Op[]): string {
+  const isDeleted = (index: number) => isSuggestedDeletion(runs[index]?.attributes);
+  return runs
+    .map(({ insert }, index) => {
+      if (!isDeleted(index)) return insert as string;
+      return `${isDeleted(index - 1) ? "" : "[deleted: "}${insert as string}${isDeleted(index + 1) ? "" : "]"}`;
+    })
+    .join("");
+}

@@ -107,6 +107,18 @@ test("the mode can be turned on and off, and a composition over a selection is o
   await expect.poll(() => remote.getSuggestions().length, POLL_OPTIONS).toBe(1);
 });
 
+test("the mode outlasts a reload", async ({ scenario }) => {
+  const { editor } = await scenario.start("Pay\n");
+  await editor.clickButton("Suggest");
+
+  await editor.page.reload();
+  await editor.waitForText("Pay\n");
+  await editor.select(3);
+  await editor.type("!");
+
+  await expectExport(scenario, "Pay[inserted: !]\n");
+});
+
 test("a copy marks deleted text, and a direct move keeps the suggestion", async ({ scenario }) => {
   const { editor, remote } = await scenario.start("Pay 250 now. \n");
   await remote.suggest(replaceAt(remote, "250", "300"));

@@ -62,6 +62,28 @@ class MaskedResumeTest {
         assertThat(readFirstText(resume(token, false))).isEqualTo("secret");
     }
 
+    @Test
+    void getsOnlyTheSuggestedLinksThatRemain() {
+        List<Attributes> changes = List.of(
+                Attributes.of("format:a", "bob\tlink\t\thttps://example.com/withdrawn"),
+                Attributes.of("format:b", "bob\tlink\thttps://example.com/old\t"),
+                Attributes.of("format:a", null));
+        for (Attributes change : changes) {
+            fixture.store.append(
+                    DOCUMENT,
+                    new Entry(
+                            "bob",
+                            "client",
+                            1,
+                            1,
+                            DeltaCodec.encode(Delta.builder().retain(2, change).build())));
+        }
+
+        FakeConnection resumed = resume(createToken(Role.EDITOR, false), false);
+
+        assertThat(readDeltas(resumed).toString()).contains("example.com/old").doesNotContain("withdrawn");
+    }
+
     /** Every inserted character and link is unique, so the final content shows which of them the reader may see. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})

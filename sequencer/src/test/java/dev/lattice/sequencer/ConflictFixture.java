@@ -21,6 +21,9 @@ import java.util.Map;
 
 /** One document on a simulated owner, which users edit by naming text of a version. Each user has one client of each kind. */
 final class ConflictFixture {
+    /** The user who has the role suggester. */
+    private static final String SUGGESTER = "suggester";
+
     static final String DOCUMENT_ID = "contract";
 
     /** How an edit reaches the owner. */
@@ -171,14 +174,22 @@ final class ConflictFixture {
                 new Originals(originals, readableVersions),
                 "",
                 declaration,
-                false));
+                user.equals(SUGGESTER)));
     }
 
     DocumentRequest createRequest(String user, long baseSeq, Delta edit, long conflictId) {
         long clientSeq = clientSeqs.merge("request-" + user, 1L, Long::sum);
         var originals = new Originals(Originals.encodeEdit(clientSeq, baseSeq, edit), readableVersions);
         return new DocumentRequest.SubmitEdit(
-                user, "request-" + user, clientSeq, baseSeq, DeltaCodec.encode(edit), originals, "", conflictId, false);
+                user,
+                "request-" + user,
+                clientSeq,
+                baseSeq,
+                DeltaCodec.encode(edit),
+                originals,
+                "",
+                conflictId,
+                user.equals(SUGGESTER));
     }
 
     /** Sends the two requests of a gateway, and returns the answer to the second. */

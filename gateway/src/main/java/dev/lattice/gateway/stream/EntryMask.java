@@ -48,6 +48,7 @@ final class EntryMask {
     private final TreeMap<Long, Long> visibleRanges = new TreeMap<>();
 
     private final Set<String> visibleLinks = new HashSet<>();
+    private final SuggestedLinks suggestedLinks = new SuggestedLinks();
     private long lastSeq;
     private long linkBytes;
     private boolean scanning = true;
@@ -80,7 +81,7 @@ final class EntryMask {
     }
 
     long estimateBytes() {
-        return origins.getCreatedRunCount() * BYTES_PER_RUN + linkBytes;
+        return (origins.getCreatedRunCount() + suggestedLinks.getCreatedRunCount()) * BYTES_PER_RUN + linkBytes;
     }
 
     /** {@code page} must follow {@link #getLastSeq}. */
@@ -114,6 +115,7 @@ final class EntryMask {
     }
 
     private void recordOrigins(long author, Delta delta) {
+        suggestedLinks.recordEdit(delta);
         int index = 0;
         for (Component component : delta.getComponents()) {
             String link = findLink(component.attributes());
@@ -135,6 +137,7 @@ final class EntryMask {
     private void finishScan() {
         scanning = false;
         nextOriginByAuthor.clear();
+        suggestedLinks.visitRemainingLinks(visibleLinks::add);
         origins.forEachRun(run -> {
             visibleRanges.put(run.origin, run.origin + run.length);
             if (run.link != null) {
@@ -155,7 +158,8 @@ final class EntryMask {
         long author = Entry.hashAuthor(encoded);
         DeltaBuilder masked = Delta.builder();
         for (Component component : DeltaCodec.decode(entry.delta()).getComponents()) {
-            Attributes attributes = maskLink(component.attributes());
+            Attributes attributes = suggestedLinks.maskMarks(
+                    maskLink(component.attributes()), link -> visibleLinks.contains(link) ? link : MASKED_LINK);
             if (component.isInsert()) {
                 masked.insert(maskText(component.text(), allocateOrigins(author, component.length())), attributes);
             } else if (component.isRetain()) {
