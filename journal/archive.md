@@ -3,7 +3,7 @@
 ## Problem
 
 Backups were full copies. Extrapolated from 143,734 contracts to 2 million, a lost cluster lost one to two hours of typing, and its restore took another hour.
-The targets were a lag of 10 s, under 10% of the sequencers' CPU, and a restore ten times as fast. The first two are met. **The restore is only about 1.2 times as fast.**
+The targets were a lag of 10 s, under 10% of the sequencers' CPU, and a restore ten times as fast. The first two are met. **The restore was only about 1.2 times as fast,** until [values were compressed once](compressed-values.md).
 
 ## Decisions
 

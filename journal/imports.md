@@ -4,6 +4,8 @@
 
 Creations and keystrokes shared every queue, and one backlog. With 48 importers on saturated cores, keystrokes had a p99 of 650 ms and healthy nodes were evicted. The rate also fell as the store grew, from 1,090 to 320 documents/s.
 
+The figures here precede [compressed values](compressed-values.md), which also changed the rule of the window.
+
 ## The store
 
 A throwaway program wrote contracts of real lengths, and their retained entries, straight into RocksDB. All sizes were a sixteenth of the product's, so its 24,000 documents stand for 384,000.
