@@ -9,6 +9,7 @@ FROM eclipse-temurin:25-jre
 COPY --from=build /source/lattice /opt/lattice/
 COPY --from=build /source/conf /opt/lattice/conf
 COPY --from=build /source/lib /opt/lattice/lib
+RUN /opt/lattice/lattice create-aot-cache
 # A named volume inherits the owner of its mount point.
 RUN install -d -o 10001 -g 10001 /data
 USER 10001:10001

@@ -130,6 +130,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
 | [soak](soak.md) | Heap growth over 30 minutes: garbage that G1 never marked, and the bounds of what is live |
 | [cold-start](cold-start.md) | Why 0.2.0 lost capacity, and what shortens the first seconds of load |
+| [aot-cache](aot-cache.md) | What JDK 25's AOT cache gains for a node that cannot warm up |
 | [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
 | [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [presence-list](presence-list.md) | A list of participants on the owner instead of keepalives and introductions, and fewer heartbeats |

@@ -64,4 +64,4 @@ A quarter of the peak on 32 idle AMD EPYC cores, JDK 17, one run each, with [pol
 **Costs.** A local cluster is ready about 15 s later. The first version left 250 to 390 MB of garbage in each node, because `System.gc` is concurrent there; a full collection brought resident memory from 570 and 790 MB to 290 and 320.
 The workload `rolling-restart` needs 180 s instead of 90.
 
-**Not built: an AOT cache.** A node that users wait for still starts cold, since slow service is better than none. JDK 25's cache would halve its slow seconds, but it needs a training run for each JDK build and role, and does nothing on JDK 17.
+A node that users wait for still starts cold, since slow service is better than none. [An AOT cache](aot-cache.md) shortens that a little.

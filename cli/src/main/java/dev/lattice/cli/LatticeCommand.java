@@ -9,6 +9,7 @@ import dev.lattice.cli.node.GatewayCommand;
 import dev.lattice.cli.node.SequencerCommand;
 import dev.lattice.cli.security.CredentialsCommand;
 import dev.lattice.cli.security.TokenCommand;
+import dev.lattice.cli.warmup.CreateAotCacheCommand;
 import java.security.Security;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -33,7 +34,8 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             AdminCommand.class,
             BenchCommand.class,
-            CredentialsCommand.class
+            CredentialsCommand.class,
+            CreateAotCacheCommand.class
         })
 public final class LatticeCommand {
     private static final Logger LOGGER = LoggerFactory.getLogger(LatticeCommand.class);

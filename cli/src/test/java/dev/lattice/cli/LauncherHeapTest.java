@@ -12,6 +12,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,21 @@ class LauncherHeapTest {
         assertThat(process.waitFor()).as(output).isZero();
         assertThat(parseMebibytes(output, "InitialHeapSize")).isEqualTo(expectedInitialMebibytes);
         assertThat(parseMebibytes(output, "MaxHeapSize")).isEqualTo(expectedMaxMebibytes);
+    }
+
+    @Test
+    void startsWithoutAnAotCacheThatThisJdkCannotUse(@TempDir Path directory) throws Exception {
+        var builder =
+                new ProcessBuilder("bash", installLauncher(directory).toString(), "gateway").redirectErrorStream(true);
+        Files.writeString(directory.resolve("lib/lattice.aot"), "From another JDK");
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("LATTICE_JAVA_OPTS", "-XX:-AlwaysPreTouch -version");
+
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
+        assertThat(output).contains("Run lattice create-aot-cache again");
     }
 
     /** Copies the script out of the checkout, where it would start a build, beside an empty jar. */
