@@ -74,7 +74,7 @@ The 200,000 contracts above were under 3,000 keystrokes/s and 200 HTTP editors w
 
 | | |
 |---|---|
-| Restore | 200,930 documents in 120 s, with the check of the archive: 1,670 a second |
+| Restore | 200,930 documents in 120 s, with the check of the archive: 1,670 a second. A second restore of it took 118 s |
 | CPU per contract | 1.40 ms on the sequencers, and 0.23 ms in the command |
 | The HTTP editors' 200 documents, with 10,727 acknowledged edits | Each was a prefix. The oldest missing edit was acknowledged 1.1 s before the kill |
 | 1,006 sampled contracts | Equal |
