@@ -43,6 +43,8 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   #reason: Reason | null = null;
   /** Null until the current connection has a slow edit. */
   #probe: GatewayProbe | null = null;
+  /** Requested beside the first handshake. A later attempt requests its own, since this one may have failed or expired. */
+  #firstToken: Promise<string> | null = null;
   #tokenExpiresAtMillis = 0;
   #releaseOpenSlot: (() => void) | undefined;
 
@@ -72,6 +74,8 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   connectInTurn(onStart: () => void): void {
     const start = () => {
       onStart();
+      this.#firstToken = this.#settings.getToken();
+      this.#firstToken.catch(() => {});
       this.connect();
     };
     if (this.#platform.openQueue) this.#releaseOpenSlot = this.#platform.openQueue.requestSlot(start);
@@ -89,7 +93,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
     this.#releaseOpenSlot?.();
     this.#clearAttemptsIfEstablished();
     this.#current?.close();
-    this.#current = this.#reason = null;
+    this.#current = this.#reason = this.#firstToken = null;
     this.#race.stop();
     this.#stopProbe();
     this.#returnTimer.cancel();
@@ -152,7 +156,9 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
       this.#probe?.compareWith(connection);
       return;
     }
-    this.#settings.getToken().then(
+    const pendingToken = this.#firstToken ?? this.#settings.getToken();
+    this.#firstToken = null;
+    pendingToken.then(
       (token) => {
         if (connection !== this.#race.candidate) return;
         const routeKey = this.#selector.getRouteKey(connection.url);
@@ -202,6 +208,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
 
   #handleAttemptFailure(connection: Connection, error: LatticeError, retryAfterMillis: number): void {
     this.#releaseOpenSlot?.();
+    this.#firstToken = null;
     if (this.#reason === "return") {
       this.#selector.handleReturnFailure();
       this.#stopRace();

@@ -25,6 +25,35 @@ describe("opening", () => {
     expect([document.seq, document.getText()]).toEqual([cluster.log.seq, cluster.log.getText()]);
   });
 
+  it("requests the token during the handshake", async () => {
+    const cluster = new FakeCluster("a\n");
+    cluster.latencyMillis = 40;
+    const measureOpenMillis = async (tokenMillis: number) => {
+      const token = vi.fn(
+        () => new Promise<string>((resolve) => setTimeout(resolve, tokenMillis, createToken({ user: "alice" }))),
+      );
+      const startMillis = Date.now();
+      const opened = cluster
+        .createClient({ token })
+        .openDocument("deal-42")
+        .then(() => Date.now() - startMillis);
+      await advanceTime(1000);
+      expect(token).toHaveBeenCalledOnce();
+      return opened;
+    };
+    expect(await measureOpenMillis(35)).toBe(await measureOpenMillis(0));
+  });
+
+  it("requests another token if the first handshake fails", async () => {
+    const cluster = new FakeCluster("a\n");
+    let isOnline = false;
+    cluster.isReachable = () => isOnline;
+    setTimeout(() => (isOnline = true), 1000);
+    const token = () =>
+      isOnline ? Promise.resolve(createToken({ user: "alice" })) : Promise.reject(new Error("Offline"));
+    expect((await cluster.openDocument({ token })).getText()).toBe("a\n");
+  });
+
   it("keeps waiting while the gateway sends QUEUED", async () => {
     const cluster = new FakeCluster("a\n");
     cluster.isScripted = true;

@@ -93,6 +93,8 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
 
     void start(int firstGatewayIndex) {
         selector.selectFirst(firstGatewayIndex);
+        // The provider may need a round trip of its own, which then overlaps with the handshake.
+        tokenCache.requestToken(unused -> {});
         reason = Reason.RECONNECT;
         race.startAttempt();
     }

@@ -31,6 +31,14 @@ class ClientConnectionTest {
     private final ClientFixture fixture = new ClientFixture();
 
     @Test
+    void requestsTokenBeforeHandshakeCompletes() {
+        fixture.client.open("client-1", 0);
+        assertThat(fixture.tokenCount).isOne();
+
+        assertThat(fixture.waitForOpenMessage().getOpenMessage().token()).isEqualTo("token-1");
+    }
+
+    @Test
     void resumesOnAnotherGatewayWithItsPositionAndIdentity() {
         FakeSocket first = fixture.openDocument("\n");
         fixture.deliverEntries(REMOTE_ENTRY);

@@ -46,7 +46,7 @@ final class ClientFixture implements DocumentListener {
     /** The content as an editor would render it, from the listener's changes alone. */
     Document rendered = Document.fromText("\n");
 
-    private int tokenCount;
+    int tokenCount;
     private int answeredSocketCount;
 
     ClientFixture() {
