@@ -18,6 +18,7 @@ import dev.lattice.protocol.link.OwnerMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -151,6 +152,26 @@ class FanOutTest {
         fixture.runMillis(22);
 
         assertThat(observer.received.getSeq()).isEqualTo(expectedSeq);
+    }
+
+    @Test
+    void batchesWhileAllCommitsAreSlowButNotAfterUnusuallySlowOne() {
+        FakeConnection reader = fixture.openEditor("reader");
+        var random = new Random(1);
+        int writeCount = 0;
+        for (int count = 0; count < 3_000; count++) {
+            writeCount = count == 2_000 ? reader.sentArrays.size() : writeCount;
+            fixture.first.replicationMicros = 16_000 + random.nextInt(64_000);
+            commitOnBusyLoop(1, 12);
+        }
+        assertThat(reader.sentArrays.size() - writeCount)
+                .as("writes for 1,000 commits")
+                .isLessThan(500);
+
+        fixture.runMillis(50);
+        fixture.first.replicationMicros = 100_000;
+        commitOnBusyLoop(1, 2);
+        assertThat(reader.received.getSeq()).isEqualTo(3_002);
     }
 
     @Test

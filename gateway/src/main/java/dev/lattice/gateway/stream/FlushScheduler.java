@@ -32,6 +32,14 @@ final class FlushScheduler {
     /** The fastest commit is forgotten at 1 ms a second. */
     private static final int MINIMUM_DRIFT_PERIOD = 1_000;
 
+    /** The interval between the commits of an owner that is over its CPU budget. */
+    private static final long MAX_MEAN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+    /** Keeps one stall of an owner from raising the mean for long. */
+    private static final long MAX_WAIT_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int WAIT_SAMPLE_COUNT = 512;
+
     private record Flush(FanOut fanOut, long dueNanos) {}
 
     private final EventLoop loop;
@@ -43,6 +51,7 @@ final class FlushScheduler {
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
     private long minReplicationNanos = Long.MAX_VALUE / 2;
+    private long meanWaitNanos;
     private long lastCommitNanos;
 
     FlushScheduler(EventLoop loop, BatchDelay batchDelay) {
@@ -68,7 +77,10 @@ final class FlushScheduler {
         }
     }
 
-    /** Returns how much longer than the fastest recent commit this one took. The distance between sites is no wait. */
+    /**
+     * Returns the part of this commit's time that counts toward the delay. The distance between sites does not, nor does
+     * a slowness of all commits, which would use up the delay and leave the writes unbounded.
+     */
     private long computeCommitWaitNanos(int replicationMicros, long nowNanos) {
         if (replicationMicros == 0) {
             return 0;
@@ -77,7 +89,9 @@ final class FlushScheduler {
         minReplicationNanos =
                 Math.min(replicationNanos, minReplicationNanos + (nowNanos - lastCommitNanos) / MINIMUM_DRIFT_PERIOD);
         lastCommitNanos = nowNanos;
-        return replicationNanos - minReplicationNanos;
+        long waitNanos = replicationNanos - minReplicationNanos;
+        meanWaitNanos += (Math.min(waitNanos, MAX_WAIT_SAMPLE_NANOS) - meanWaitNanos) / WAIT_SAMPLE_COUNT;
+        return Math.max(0, waitNanos - Math.max(0, meanWaitNanos - MAX_MEAN_WAIT_NANOS));
     }
 
     private void scheduleFlush(FanOut fanOut, long dueNanos, long nowNanos) {
