@@ -135,6 +135,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [presence-list](presence-list.md) | A list of participants on the owner instead of keepalives and introductions, and fewer heartbeats |
 | [gateway-writes](gateway-writes.md) | Heartbeats, shared writes, audiences and TLS, and why the sends with edits remain |
+| [gateway-roofline](gateway-roofline.md) | Packets per keystroke, delays by document, slow commits, and why gateways stay at 3 cores |
 | [batching-controller](batching-controller.md) | One controller that sets batching from a CPU budget and the measured queueing delay |
 | [handover-at-peak](handover-at-peak.md) | Each step of an owner change under load: deferred subscriptions, standby versions, and the pace of a restart |
 | [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults, rolling restarts and 1,000 machines |

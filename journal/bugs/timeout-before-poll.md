@@ -22,3 +22,5 @@ The client allowed for that only if its timer was over 250 ms late. The SDK alwa
 - A generator's loop has at most 32 opens in flight, so it opens more slowly than requested if it must. Before, handshakes timed out and their retries added to the backlog.
   I first only made the loop poll between two opens. The backlog then moved to the gateways, which shared a saturated machine, and a third of the clients were open after a minute.
 - In that run, up to 8,000 sockets waited in one gateway although their clients had left. A gateway now closes those without a handshake.
+
+Two later runs of that load lost no connection.
