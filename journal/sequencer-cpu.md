@@ -69,3 +69,21 @@ Its reads of storage were not the cost. The loop's profile is flat: a submit is 
 | A participant's encoding is kept until it changes | Lists for newcomers: 324 samples to 188 |
 | The overlay keeps an edit's payload, which the log holds anyway, instead of up to six objects | **None measurable.** With 15,000 plain edits/s, the collectors took 0.033 and 0.037 cores before, and 0.040 and 0.061 after, on a busy machine. The guess that unapplied edits are what a pause copies was wrong: it is the detectors' windows. It stays for its smaller heap |
 | Four collector threads, 256 MB young and a tenuring threshold of 1 | Rejected: 0.30 cores of pauses and 0.14 of marking instead of 0.38, with pauses of 28 ms instead of 10 |
+
+With these changes and the detector's new structures, the same load took **2.66 cores** in one run of 18 s: read threads 0.63, event loops 0.81, pauses 0.41 and concurrent marking 0.28. A profiled run in between took 2.46.
+The first run had no marking in its 8 s. A local cluster's heap keeps under 30% free, so its old generation stays near the threshold that starts a cycle; whether that or a change caused the eight cycles is not established.
+
+### Four cores
+
+The peer harness on four cores of an idle machine, beside a second cluster on other cores. One run per cell; cells are p50 and p99 in ms. **Missed: 60,000 edits/s under 200 ms.**
+
+| Load | C1, the default | C2 | C2, with 40 s of warm-up |
+|---|---|---|---|
+| 60,000 edits/s, before [`ChangeSpan`](takeover-cost.md#checks-that-grew-with-lag) | 1,352; 2,785 | 844; 2,089 | 942; 2,245 |
+| 60,000 edits/s | 1,516; 3,277 | 619; 1,704 | |
+| The same with 192 MB young and a tenuring threshold of 0 | 1,245; 2,458 | 606; 1,786 | |
+| 40,000 edits/s | 326; 647 | 84; 481 | |
+| 300 typists, before `ChangeSpan` | 13; 37, on 1.51 cores | 13; 37, on 1.87 cores | |
+
+At 60,000 edits/s, `ChangeSpan` took the checks from 0.46 and 0.42 cores to 0.17 and 0.19, and the collectors from 0.41 and 0.52 to 0.34 and 0.33. The four cores stayed saturated: with C2, gateways took 1.3, the sequencers' loops 0.9, compilers 0.45, collectors 0.35 and applies 0.25.
+The serial collector paused for 0.67 cores. C1 stays the default on shared cores: C2 passes no further load, costs the room a quarter more, and starts 11 to 18 s later.

@@ -31,3 +31,8 @@ A trace showed one cause. A lagging client composes its keys, also across a jump
 Recorded rooms without such entries give the same conflicts at the same cost, so the detector's cost there has other causes: a run of keys keeps its first `seenSeq`, and 99.8% of a hot room's entries need a check.
 
 A round for which no request waits is also postponed while loads are queued, or half of the small reads' permits are taken.
+
+## Open
+
+**Missed: a takeover in 0.5 s.** On real machines with the first three changes, a takeover of 28 shards still read 100,000 stored entries a second for 10 s, and the return of a site about 9 million entries. No profile covers those seconds.
+Each load replays the entries after its snapshot, and `OldDeletions` reads up to 20,000 for each document with deleted disputes. Storing those hashes and words in the checkpoint would remove the second part.
