@@ -105,3 +105,23 @@ it("credits a suggester with its returned draft, which needs the history permiss
     code: "history_forbidden",
   });
 });
+
+it.each([
+  ["link", 0, (version: number) => `https://example.com/${version}`],
+  ["image", 0, (version: number) => `data:image/png;base64,AAA${version}`],
+  ["list", 1, (version: number) => `a|decimal,${version},,%1`],
+])("does not repeat an earlier %s for a suggester without the history permission", async (key, index, createValue) => {
+  const id = `earlier-${key}`;
+  const createEdit = (version: number) => new Delta().retain(index).retain(1, { [key]: createValue(version) });
+  const content = new Delta()
+    .insert("\ufffc", { image: "data:image/png;base64,AAAA" })
+    .insert("\n", { block: "ordered" });
+  await admin.createDocument(id, content.compose(createEdit(1)));
+  await post(admin, `${id}/edits`, { clientId: "a", clientSeq: 1, baseSeq: 1, delta: createEdit(2) });
+  const edit = { clientId: "b", clientSeq: 1, suggest: true, delta: createEdit(3) };
+
+  await expect(post(assistant, `${id}/edits`, { ...edit, baseSeq: 1 })).rejects.toMatchObject({
+    code: "history_forbidden",
+  });
+  expect(await post(assistant, `${id}/edits`, { ...edit, baseSeq: 2 })).toEqual({ seq: 3 });
+});

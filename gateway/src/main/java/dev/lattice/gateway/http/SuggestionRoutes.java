@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
@@ -33,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Lists, accepts and rejects suggestions. See docs/negotiation.md. */
 final class SuggestionRoutes {
@@ -44,7 +46,9 @@ final class SuggestionRoutes {
 
     private static final int CLIENT_ID_BYTES = 18;
 
-    private static final List<String> TEXT_KEYS = List.of("link", "alt");
+    /** Their values are from a fixed list. Any other string value may be confidential. */
+    private static final Set<String> ENUM_KEYS =
+            Set.of("script", "block", "align", "refForm", "merged", "removed", "break");
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", PATH, Role.VIEWER, 0, SuggestionRoutes::listSuggestions),
@@ -123,15 +127,12 @@ final class SuggestionRoutes {
                         DocumentResponse.Committed.class));
     }
 
-    /** An edit that is derived from an earlier version may repeat a link or a description that only the history has. */
+    /** An edit that is derived from an earlier version may repeat an attribute value, such as a link or an image, that only the history has. */
     static CompletableFuture<Delta> requireReadableValues(ApiCall call, long baseSeq, Delta edit) {
         boolean repeatsText = edit.getComponents().stream()
                 .filter(Component::isRetain)
                 .map(Component::attributes)
-                .anyMatch(change -> TEXT_KEYS.stream()
-                        .anyMatch(key -> change.hasValue(key)
-                                || SuggestionMark.listMarks(change).stream()
-                                        .anyMatch(mark -> mark.changes().containsKey(key))));
+                .anyMatch(SuggestionRoutes::containsTextValue);
         if (!repeatsText || call.getGrant().getHistoryVersions().contains(baseSeq)) {
             return CompletableFuture.completedFuture(edit);
         }
@@ -141,6 +142,19 @@ final class SuggestionRoutes {
             }
             return edit;
         });
+    }
+
+    private static boolean containsTextValue(Attributes change) {
+        return change.toMap().entrySet().stream().anyMatch(entry -> isTextValue(entry.getKey(), entry.getValue()))
+                || SuggestionMark.listMarks(change).stream()
+                        .flatMap(mark -> mark.changes().entrySet().stream())
+                        .anyMatch(entry -> isTextValue(
+                                        entry.getKey(), entry.getValue().oldValue())
+                                || isTextValue(entry.getKey(), entry.getValue().newValue()));
+    }
+
+    private static boolean isTextValue(String key, @Nullable Object value) {
+        return value instanceof String && !ENUM_KEYS.contains(key) && !SuggestionMark.isMarkKey(key);
     }
 
     private static String hashBytes(byte[] bytes, int hashBytes) {
