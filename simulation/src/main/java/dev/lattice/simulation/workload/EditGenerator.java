@@ -31,6 +31,12 @@ final class EditGenerator {
             Attributes.of("bold", null),
             Attributes.of("script", "sub"),
             Attributes.of("script", "super"));
+    private static final Attributes INSERTION = Attributes.of("ins", "a:user");
+    private static final List<Attributes> SUGGESTION_CHANGES = List.of(
+            Attributes.of("del:a", "user"),
+            Attributes.of("del:b", "other"),
+            Attributes.of("format:a", "user\tbold\t\ttrue").with("bold", true),
+            Attributes.of("ins", null).with("del:a", null).with("format:a", null));
 
     private final ScheduleContext context;
     private final RandomGenerator random;
@@ -116,7 +122,7 @@ final class EditGenerator {
         }
         Delta format = Delta.builder()
                 .retain(startIndex)
-                .retain(endIndex - startIndex, context.pickElement(FORMATS))
+                .retain(endIndex - startIndex, selectFormat(startIndex))
                 .build();
         return new GeneratedEdit(format, new EditIntent("", "", ""));
     }
@@ -138,10 +144,16 @@ final class EditGenerator {
         return new GeneratedEdit(
                 Delta.builder()
                         .retain(startIndex)
-                        .insert(text)
+                        .insert(text, usesStructure && text.hashCode() % 3 == 0 ? INSERTION : Attributes.NONE)
                         .delete(endIndex - startIndex)
                         .build(),
                 new EditIntent(text, content.getText(startIndex, endIndex), textBefore + text + textAfter));
+    }
+
+    /** With structure, a format may be a suggested deletion, or the resolution of a suggestion. */
+    private Attributes selectFormat(int startIndex) {
+        Attributes format = context.pickElement(FORMATS);
+        return usesStructure && startIndex % 2 == 0 ? SUGGESTION_CHANGES.get(FORMATS.indexOf(format)) : format;
     }
 
     private int pickIndex(Document content) {

@@ -113,6 +113,15 @@ final class RequestCheck {
         if (response instanceof DocumentResponse.Frozen frozen) {
             history.checkFreeze();
             require(frozen.seq() == freeze.seq() && frozen.seq() == history.getCommittedSeq(), response);
+            require(
+                    freeze.ignoresSuggestions()
+                            || !history.getContent(frozen.seq()).hasSuggestion(),
+                    response);
+        } else if (hasCode(response, ErrorCode.OPEN_SUGGESTIONS)) {
+            require(
+                    !freeze.ignoresSuggestions()
+                            && history.getContent(freeze.seq()).hasSuggestion(),
+                    response);
         } else if (hasCode(response, ErrorCode.OPEN_CONFLICTS)) {
             require(freeze.refusesConflicts() && history.hasHadConflicts(), response);
         } else {
