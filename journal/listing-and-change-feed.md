@@ -65,5 +65,5 @@ The difference is below the noise of these runs.
 
 ### Simulation
 
-Seeds from 1,000,000,000 add two consumers, which compare each empty page and each listing with what had committed 5 s earlier. Lower seeds keep their schedules. A search of 300 of them had no failure.
+Seeds from 1,000,000,000 add two consumers, which compare each empty page and each listing with what had committed 5 s earlier. Lower seeds keep their schedules. A search of 1,500 of them had no failure.
 Without the stored log index, 27 of `ChangeFeedTest`'s 64 seeds fail.
