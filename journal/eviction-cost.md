@@ -22,13 +22,18 @@ Two rules should have prevented that.
 | Twice the delay that the last takeover caused (chosen) | One rule replaces both. It changes nothing while takeovers harm nobody, and a silent node always passes it |
 
 Only timing tells a takeover's victim from a second fault. An outlier needs three slow seconds, so one that appears within 2 s was slow before, and the victims in that run mostly appeared after 4 to 7 s.
-A lost node counts as an eviction, or a lost site's survivors could evict each other. A victim still counts toward the cap, so a recovered node gets its work back at once.
+A lost node counts as an eviction, or a lost site's survivors could evict each other. A victim still counts toward the cap, so the evicted node gets its work back at once if it has recovered, or has under half of the victim's delay.
 
 ## Cost
 
 A machine that really becomes slow 2 to 8 s after a peer's eviction or loss keeps its work until the cost has halved, at least 60 s later. That takes two faults.
 A machine that only stalls now and then has a mean delay near 10 ms, and waits several minutes after a takeover that overloaded its cell.
 
-## Wrong guess
+A link that only a minority of the observers finds slow counts as 100 ms, so a cost above 50 ms keeps it in use for up to five minutes.
+
+## Wrong guesses
+
+I first excused every node that was reported within 2 s, and delayed the victim's report in the test of a circulating room to match. A second reader restored that timing, and got 600 evictions in 600 s:
+a node with earlier stalls needs only one more slow second. A recently evicted node that would displace another is now never excused, and the test covers reports after 1, 2, 3 and 8 s.
 
 I took the evictions for the cause of the collapse, because they began it. The run without them showed that they only made it sooner and wider.

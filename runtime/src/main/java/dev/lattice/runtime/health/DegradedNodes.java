@@ -64,7 +64,9 @@ final class DegradedNodes {
             Map<String, Long> slowLinkEnds) {
         evictions.values().removeIf(eviction -> nowNanos - eviction.getEndNanos() > HISTORY_NANOS);
         delayMillisByOutlier = findMajorityOutliers(memberIds, reports);
-        cost.recordOutliers(nowNanos, workingIds, delayMillisByOutlier, reports);
+        int maxCount = Math.max(1, memberIds.size() / MAX_SHARE_DIVISOR);
+        Set<String> alternatingIds = nodeIds.size() < maxCount ? Set.of() : evictions.keySet();
+        cost.recordOutliers(nowNanos, workingIds, alternatingIds, delayMillisByOutlier, reports);
         boolean hasMajorityOutlier = !delayMillisByOutlier.isEmpty();
         if (!hasMajorityOutlier) {
             delayMillisByOutlier = new TreeMap<>(slowLinkEnds);
@@ -78,7 +80,7 @@ final class DegradedNodes {
                         delayMillisByOutlier.keySet().stream())
                 .distinct()
                 .sorted(Comparator.comparingLong(nodeId -> -computePriority(nodeId)))
-                .limit(hasHealthyPeer ? Math.max(1, memberIds.size() / MAX_SHARE_DIVISOR) : 0)
+                .limit(hasHealthyPeer ? maxCount : 0)
                 // This follows the cap, so that a node that its peer's work has overloaded returns that work.
                 .filter(nodeId -> nodeIds.contains(nodeId)
                         || cost.isExceededBy(

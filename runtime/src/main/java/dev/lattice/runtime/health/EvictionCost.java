@@ -46,12 +46,14 @@ final class EvictionCost {
      * Attributes the delays of new outliers to the latest takeover.
      *
      * @param workingIds the live nodes that are not degraded
+     * @param alternatingIds the recently evicted nodes that would displace another, whose earlier slowness is no excuse
      * @param delayMillisByOutlier the outliers according to most observers
      * @param reports the outliers according to each observer
      */
     void recordOutliers(
             long nowNanos,
             Set<String> workingIds,
+            Set<String> alternatingIds,
             Map<String, Long> delayMillisByOutlier,
             Collection<Map<String, Long>> reports) {
         long elapsedNanos = nowNanos - takeoverNanos;
@@ -62,11 +64,12 @@ final class EvictionCost {
                     previouslySlowIds.add(nodeId);
                 }
             }));
-        } else if (elapsedNanos <= ATTRIBUTION_NANOS + REPORT_NANOS) {
+        }
+        if (elapsedNanos <= ATTRIBUTION_NANOS + REPORT_NANOS) {
             delayMillisByOutlier.forEach((nodeId, delayMillis) -> {
                 if (elapsedNanos <= ATTRIBUTION_NANOS
                         && workingIds.contains(nodeId)
-                        && !previouslySlowIds.contains(nodeId)) {
+                        && (alternatingIds.contains(nodeId) || !previouslySlowIds.contains(nodeId))) {
                     overloadedIds.add(nodeId);
                 }
                 if (overloadedIds.contains(nodeId)

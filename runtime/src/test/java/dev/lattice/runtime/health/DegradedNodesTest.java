@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each letter is a node. How often a report repeats it is its delay. */
 class DegradedNodesTest {
@@ -62,15 +64,15 @@ class DegradedNodesTest {
         assertThat(judge("abc", "aaaaabb")).isEqualTo("a");
     }
 
-    @Test
-    void loadThatOverwhelmsEveryNodeMovesAboutOnceAMinute() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 8})
+    void loadThatOverwhelmsEveryNodeMovesAboutOnceAMinute(int reportSeconds) {
         String loadedId = "a";
         int evictionCount = 0;
         while (nowSeconds < 600) {
             if (judge("abc", loadedId).equals(loadedId)) {
                 evictionCount++;
-                // The next owner is an outlier after three slow seconds.
-                nowSeconds += 2;
+                nowSeconds += reportSeconds - 1;
                 loadedId = loadedId.equals("a") ? "b" : "a";
             }
         }
