@@ -84,6 +84,28 @@ class MaskedResumeTest {
         assertThat(readDeltas(resumed).toString()).contains("example.com/old").doesNotContain("withdrawn");
     }
 
+    @Test
+    void getsOnlyTheImagesAndListsThatRemain() {
+        List<Delta> edits = new ArrayList<>();
+        for (String value : List.of("KEPT", "DELETED")) {
+            edits.add(Delta.builder()
+                    .insert(
+                            "\uFFFC",
+                            Attributes.of("image", "data:image/png;base64," + value)
+                                    .with("alt", value))
+                    .insert("\n", Attributes.of("list", "a|decimal,1,," + value))
+                    .build());
+        }
+        edits.add(Delta.deleteAt(0, 2));
+        edits.forEach(
+                edit -> fixture.store.append(DOCUMENT, new Entry("bob", "client", 1, 1, DeltaCodec.encode(edit))));
+
+        List<Delta> received = readDeltas(resume(createToken(Role.EDITOR, false), false));
+
+        assertThat(received).contains(edits.get(0));
+        assertThat(received.toString()).doesNotContain("DELETED");
+    }
+
     /** Every inserted character and link is unique, so the final content shows which of them the reader may see. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})

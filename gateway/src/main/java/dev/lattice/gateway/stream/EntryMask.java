@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class EntryMask {
     private static final String LINK_KEY = "link";
     private static final String MASKED_LINK = "https://deleted.invalid/";
+    /** The attributes of objects and newlines whose values are a user's content. */
+    private static final List<String> CONTENT_KEYS = List.of("image", "alt", "noteMark", "list");
+
     private static final char MASKED_CHARACTER = '*';
     /** Replaces a surrogate pair, so that no edit of the reader can split the original. */
     private static final int MASKED_CODE_POINT = 0x1F7B6;
@@ -161,7 +164,8 @@ final class EntryMask {
             Attributes attributes = suggestedLinks.maskMarks(
                     maskLink(component.attributes()), link -> visibleLinks.contains(link) ? link : MASKED_LINK);
             if (component.isInsert()) {
-                masked.insert(maskText(component.text(), allocateOrigins(author, component.length())), attributes);
+                long origin = allocateOrigins(author, component.length());
+                appendInsert(masked, maskText(component.text(), origin), origin, attributes);
             } else if (component.isRetain()) {
                 masked.retain(component.length(), attributes);
             } else {
@@ -171,6 +175,23 @@ final class EntryMask {
         return entry.user().equals(user)
                 ? encoded
                 : entry.withDelta(DeltaCodec.encode(masked.build())).toBytes();
+    }
+
+    /** Omits the {@link #CONTENT_KEYS} of each character that does not remain. */
+    private void appendInsert(DeltaBuilder masked, String text, long origin, Attributes attributes) {
+        if (attributes.isEmpty() || CONTENT_KEYS.stream().noneMatch(attributes::hasValue)) {
+            masked.insert(text, attributes);
+            return;
+        }
+        Attributes reduced = Attributes.NONE;
+        for (var entry : attributes.toMap().entrySet()) {
+            reduced = CONTENT_KEYS.contains(entry.getKey()) ? reduced : reduced.with(entry.getKey(), entry.getValue());
+        }
+        for (int index = 0; index < text.length(); index++) {
+            Map.Entry<Long, Long> range = visibleRanges.floorEntry(origin + index);
+            boolean isVisible = range != null && range.getValue() > origin + index;
+            masked.insert(text.substring(index, index + 1), isVisible ? attributes : reduced);
+        }
     }
 
     private String maskText(String text, long origin) {
