@@ -41,6 +41,23 @@ An import is two records, the creation and then all threads. One record would ne
 
 A file cannot say that a comment is private, so an export writes that into the author's name, where a lawyer sees it before sending the file and an import finds it again. Markers are written only in lines with text, because an export skips some empty ones, and Word refuses a range that leaves its story.
 
+A returned draft's comments are matched against the version that its suggestions produced, in a second comparison. The first one maps to the version that was sent, which lacks the inserted text that many comments are about.
+
+## Measurements
+
+One cluster and the generator shared 4 cores of a busy machine. After one warm-up run, `lattice bench hot-room --warmup 15s --duration 30s` alternated without and with `bench/write-comments.mjs`, with one seed per pair.
+That script writes 500 threads, a quarter of them private, from the start of the run, and then about two replies and one list a second. The generator's clients do not track ranges.
+
+| | Plain | With comments |
+|---|---|---|
+| p99, in ms | 28.5, 35.5, 37.8, 36.6 | 24.3, 39.5, 32.2, 32.8 |
+| Server CPU per keystroke, in µs | 665, 695, 713, 723 | 663, 825, 770, 779 |
+| Median of a new thread, a reply and a list, in ms | | 36 to 48, 32 to 34, 13 to 16 |
+
+An earlier series, with other work on those cores, was inconclusive: 34, 69 and 69 ms plain, against 45, 223 and 433 ms. In the last two the generator itself lagged.
+
+A write reads all threads of its sides, so its cost grows with their number: about 9 ms at 500 and 29 ms at 5,000, in an idle document.
+
 ## Wrong guesses
 
 A deleted thread first kept only the IDs of its first and last change, since no other could apply again. The first simulated schedule repeated a reply after its thread was deleted, and got `not_found`, which promises that nothing changed. A deleted thread now keeps them all.
