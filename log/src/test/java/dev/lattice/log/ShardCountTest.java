@@ -37,7 +37,7 @@ class ShardCountTest {
                 .isGreaterThan(500);
         assertThat(cluster.waitUntil(
                         "the idle shards", () -> cluster.streamShards().allMatch(cluster::isServed)))
-                .isLessThan(Duration.ofMillis(500));
+                .isLessThan(Duration.ofMillis(1100));
     }
 
     private static Work countWork(int shardCount) {

@@ -54,8 +54,9 @@ final class ShardEvents implements PeerListener, ShardDirectory.Listener, NodeSt
     }
 
     @Override
-    public void onLeasesChanged() {
-        onPeerChanged();
+    public void onLeaseChanged(int shard) {
+        getScheduler().activateShard(shard);
+        getScheduler().scheduleReview();
     }
 
     @Override

@@ -13,7 +13,10 @@ final class ShardScheduler {
     private static final int MAX_PLANNED_CHANGES_PER_TICK = 16;
 
     /** Thousands of simultaneous claims would all take as long as the last. See journal/many-shard-failover.md. */
-    private static final int MAX_IDLE_CLAIMS_PER_TICK = 256;
+    private static final int MAX_IDLE_CLAIMS_PER_TICK = 128;
+
+    /** Leaves the processors to the failover of the edited shards, before the second group of idle ones starts. */
+    private static final int IDLE_CLAIM_DELAY_TICKS = 2;
 
     private final EventLoop loop;
     private final GroupCommit groupCommit;
@@ -66,7 +69,8 @@ final class ShardScheduler {
 
     /** Queues the claim of a shard that nobody edits, and returns the number of ticks that it must wait. */
     int reserveIdleClaim() {
-        return idleClaimCount++ / MAX_IDLE_CLAIMS_PER_TICK;
+        int groupIndex = idleClaimCount++ / MAX_IDLE_CLAIMS_PER_TICK;
+        return groupIndex == 0 ? 0 : IDLE_CLAIM_DELAY_TICKS + groupIndex;
     }
 
     void beginShutdown(ShutdownPace pace) {

@@ -151,18 +151,23 @@ public final class InboundLink implements LinkListener {
     }
 
     private void replaceLeases(List<PeerRequest.Lease> leases) {
+        long[] previousEpochs = leaseEpochs.clone();
         Arrays.fill(leaseEpochs, 0);
         for (PeerRequest.Lease lease : leases) {
             ShardMessage.checkShard(lease, leaseEpochs.length);
             leaseEpochs[lease.shard()] = lease.epoch();
         }
-        listener.onLeasesChanged();
+        for (int shard = 0; shard < leaseEpochs.length; shard++) {
+            if (leaseEpochs[shard] != previousEpochs[shard]) {
+                listener.onLeaseChanged(shard);
+            }
+        }
     }
 
     private void setLive(boolean newLive) {
         if (live != newLive) {
             live = newLive;
-            listener.onLeasesChanged();
+            listener.onPeerChanged();
         }
     }
 }

@@ -9,9 +9,9 @@ public interface PeerListener {
     /** The link to {@code peer} was established or lost, so no request sent earlier will be answered. */
     void onLinkReset(Peer peer);
 
-    /** A peer's reachability or eligibility changed, or its link has room again. */
+    /** A peer's reachability or eligibility changed, all its leases have expired or resumed, or its link has room again. */
     void onPeerChanged();
 
-    /** The leases that a peer renews have changed or expired. */
-    void onLeasesChanged();
+    /** A peer has begun or ceased to renew the lease of {@code shard}. */
+    void onLeaseChanged(int shard);
 }
