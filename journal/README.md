@@ -36,6 +36,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [archive](archive.md) | The continuous archive: two archivers without a lock, lag under faults, and what limits a restore |
 | [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
 | [degraded-nodes](degraded-nodes.md) | One outlier rule that takes the work from a slow node |
+| [noisy-hosts](noisy-hosts.md) | Commits among stalling sequencers: when to ask a witness, and thread priorities |
+| [many-shard-failover](many-shard-failover.md) | A failover with 8,192 shards: edited shards first, and batched requests to the coordinators |
 | [site-faults](site-faults.md) | Slow, lossy, one-way and flapping links between sites; evictions that caused evictions |
 | [eviction-cost](eviction-cost.md) | Why an overloaded cell no longer evicts its nodes in turn |
 | [judging-nodes](judging-nodes.md) | Noticing stalls and loss, evicting the worst node, and probing within cells |
