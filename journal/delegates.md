@@ -85,6 +85,12 @@ A zone with one sequencer is a machine, and is replaced as before.
 Copies now slow down while heartbeats queue, to at most a quarter; their gain by itself is not shown. A slow start over 8 s ("Start shard copies slowly…", removed by the next commit) left the return's worst second at 291 ms against 282, in one run each,
 and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most copies: all links and TLS sessions are opened in it. Catch-up is not paced, because it must outrun its owner.
 
+## The return
+
+With an outage of 25 s and no copies, only the first second after the return missed the target, with a p99 of 223 ms (one run). The shards' moves back came later, and stayed under 190.
+A slow edit of that second spent 101 ms on its commit. Once the returning replica had caught up, each commit waited for it first, for 25 to 150 ms, and only then asked the delegates.
+While a delegation is open, the delegates are now asked at once, and race that replica. Only a missed timeout keeps the delegation open, or a distant replica would never end it.
+
 ## Checks
 
 - Spin: one delegation by any owner, with a rollback of any replica or of the delegate, holds in 6.9 million states. So do two successive delegations with a resumed owner (3.8 million), and two takeovers after one with a resumed follower or owner (4.9 and 2.4 million). Without those restrictions, the search of two delegations had not ended after 12 minutes. Each of the nine rules has an instance that fails without it.

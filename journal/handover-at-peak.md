@@ -56,6 +56,11 @@ A rolling restart on real machines then showed two more causes. Neither fix was 
 - Placement made about 2.5 moves a second, evening out loads that the next restart upset again. While a node is expected back, it now corrects only imbalances below 0.6. In the model of
   [placement](placement.md), that cut the moves of a rolling restart from 509 to 219, and those of one 40 s outage from 25 to 0.
 
+## On four shared cores
+
+`bench rolling-restart --scale 0.5` of `9dc44f6c`, with all nine nodes on four cores (one run), failed promise 5. Coordinators and gateways stayed under 90 ms. The 2 s after each sequencer's SIGTERM had a p99 of 307, 158 and 405 ms.
+While that node warmed up on the same cores and commits went through the coordinators, the median rose from 14 to 48 ms. I did not separate the handover's steps from that competition.
+
 ## Draining
 
 `admin drain` of one of four sequencers, with 30,000 stored documents of real lengths under 2,000 edits/s: the worst p99 of 2 s was 188 ms at `1e522e5` and 118 ms afterwards, against 32 ms at rest.

@@ -22,6 +22,10 @@ Three sequencers, 1,000 keystrokes/s in 100 documents, mutual TLS and no warm-up
 |---|---|
 | Before | 1,638 with a profiler; 865 |
 | Groups of 256 without the delay, batches and placement | 1,372; 1,434; 1,295 |
-| All four | RESULTS |
+| All four | 870; 1,464; 1,050; 712; **8,438** |
+
+In the first four of those runs, the failover's first second had a p99 of 515 to 1,162 ms, against 1,121 to 1,270 with groups of 256. The later waits are those of cores that the idle shards saturate.
+In the run of 8.4 s the sequencers were nearly idle, and it had a stall of 1.7 s before the kill. I suspect the shared disk, but kept neither its logs nor its disk probe. Three more runs timed out on the overloaded machine.
+**The target is not met on four shared cores,** and no run had cores of its own for each node.
 
 **Cost.** The last idle shard of 2,731 is claimed after 2.3 s, and an open of its documents waits that long. With nine sequencers that is 0.9 s (computed).

@@ -44,3 +44,6 @@ One run of `lattice bench` with three gateways, three sequencers, TLS and 60 typ
 | 300 ms between two sites, for 35 s | 1.3 s | **410 to 640 ms,** with a median of 115 |
 
 In the last, one site yielded after 3.4 s, as in the simulator. But the leading coordinator was in that site, and with three sequencers the coordinators witness each commit that lacks a replica. I infer that those writes crossed the slow link. The simulator has one coordinator, near everybody.
+
+Two coordinators that find each other slow now both refuse clients and resign, while a third has no slow link. Choosing one end was rejected, because the coordinators do not know which site's sequencer has yielded.
+With 300 ms between two sites, the p99 of each 2 s was 125 to 174 ms from the fault's 15th second, after two more slow periods that I take for elections. It was 163 to 209 ms before, in one run each, so that run of the earlier build did not repeat the 500 ms.

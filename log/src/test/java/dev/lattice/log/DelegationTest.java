@@ -56,6 +56,24 @@ class DelegationTest {
     }
 
     @Test
+    void commitDoesNotWaitForReplicaThatStallsJustAfterItsReturn() {
+        removeReplica();
+        cluster.commitEntries(0, 1);
+        absent.start();
+        cluster.waitUntil(
+                "the return",
+                () -> absent.isVerified()
+                        && absent.getLog().getCommitIndex(0) == owner.getLog().getCommitIndex(0));
+        cluster.runFor(Duration.ofMillis(200));
+        absent.getProcess().pause();
+
+        assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(2);
+    }
+
+    @Test
     void commitDoesNotWaitForDegradedReplica() {
         owner.getLog().setDegradedNodes(List.of(absent.getNodeId()));
         absent.getProcess().pause();

@@ -97,13 +97,17 @@ final class Delegator {
 
     /** Asks the delegates to witness {@code commit} and {@code round}, which the in-sync set has reached. */
     void sendCommit(LogPrefix commit, long round) {
-        partialCommitNanos = services.getNanos();
         if (commit.position().isAfter(sentCommit.position())) {
             sentCommit = commit;
         }
         for (int index = 0; index < delegates.size(); index++) {
             delegates.get(index).sendCommit(commit, round);
         }
+    }
+
+    /** Keeps the delegation open, because a member has missed the timeout of a commit. */
+    void recordLateMember() {
+        partialCommitNanos = services.getNanos();
     }
 
     /** Counts a write to the coordinators for a commit that {@code member} lacks. */

@@ -93,7 +93,8 @@ final class PartialCommits {
         admittedIndex = index;
         waiting = index < quorumIndex;
         if (waiting) {
-            if (heldIndex < overdueIndex || Quorum.getLowestValue(members, Voter::getTimeliness) == 0) {
+            // The delegates race a returning member, which is the coldest and busiest node.
+            if (delegator.isOpen() || hasLateMember()) {
                 witnessEntries(Math.max(firstIndex, index + 1), quorumIndex);
             }
             if (overdueIndex < quorumIndex || delegator.isOpen()) {
@@ -113,6 +114,11 @@ final class PartialCommits {
         return waiting
                 && services.getNanos() - progressNanos
                         > services.context().settings().getLinkTimeoutNanos();
+    }
+
+    private boolean hasLateMember() {
+        return Quorum.getLowestValue(members, kind.getHeldIndex) < overdueIndex
+                || Quorum.getLowestValue(members, Voter::getTimeliness) == 0;
     }
 
     private void witnessEntries(long firstIndex, long quorumIndex) {
@@ -155,6 +161,9 @@ final class PartialCommits {
         services.context().getLoop().schedule(timeoutNanos, () -> {
             timerPending = false;
             overdueIndex = quorumIndex;
+            if (delegator.isOpen() && hasLateMember()) {
+                delegator.recordLateMember();
+            }
             advanceCommitIndex.run();
         });
     }
