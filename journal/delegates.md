@@ -85,6 +85,12 @@ A zone with one sequencer is a machine, and is replaced as before.
 Copies now slow down while heartbeats queue, to at most a quarter; their gain by itself is not shown. A slow start over 8 s ("Start shard copies slowly…", removed by the next commit) left the return's worst second at 291 ms against 282, in one run each,
 and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most copies: all links and TLS sessions are opened in it. Catch-up is not paced, because it must outrun its owner.
 
+## Two sites on real machines
+
+At the whole peak, commits took 85 to 170 ms on two sites, against 48 on three. The coordinators were off the path, with under 10 publications a second. A commit then needs the only follower, and after it the slower of two delegates: three of the five other sequencers, in two steps.
+Two of the six had lost 52 and 31% of their CPU to their hosts, and a third was saturated, so most owners had one of them on that path. That explains slow commits on idle owners, but no run timed the steps.
+Delegates are chosen by a hash, and the coordinators are asked only after 150 ms without any progress, so a delegate that is slow but keeps answering is never replaced. Choosing them by their round trips is the next step, and is not built.
+
 ## The return
 
 With an outage of 25 s and no copies, only the first second after the return missed the target, with a p99 of 223 ms (one run). The shards' moves back came later, and stayed under 190.

@@ -7,4 +7,6 @@ An unreadable batch of retained entries counted as such damage too, although no 
 
 **Fix.** A source stays in service, and is repaired in place. Unreadable retained entries count as expired, so the peer copies the shard. Only a replica whose applied position is unreadable still waits for a copy.
 
+The simulator's last check then met a damage marker before its repair, with seed 110300866 of `c21e74ec`. It now waits for that repair as for any other lag, and the seed passes.
+
 **Test.** `DamagedSourcesTest`. Its four cases paused for 2.2 s or for the whole 40 s before, and for under 0.5 s now. The longer pauses include the harness's refusal to begin an epoch on a damaged store.

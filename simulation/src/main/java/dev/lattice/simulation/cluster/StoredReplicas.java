@@ -41,6 +41,10 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
         if (StoreFormat.readCopyCursor(store, ClusterConfig.getShard(history.getDocumentId(), shardCount)) != null) {
             return false;
         }
+        // A damage marker stays until the repair in place.
+        if (!hasEntry(history.getDocumentId(), 0)) {
+            return false;
+        }
         DocumentHead head = createReader(history.getDocumentId()).readHead();
         return head.seq() == history.getCommittedSeq()
                 && head.deleted() == history.isDeleted()
