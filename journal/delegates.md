@@ -121,3 +121,5 @@ An owner that resumed from a memory snapshot, with a committed entry still unsyn
 The owner now publishes the later of the two, and `DelegationTest` has the schedule. The 10,000 random rollback seeds had missed it.
 
 With that fix, 16,000 new simulator seeds (2,000 from each of 110,000,000, 110,100,000 and so on) broke no check of the log. Twelve failed `ConflictCheck`, all in clusters that started below feature level 5.
+
+After [the earlier witness](noisy-hosts.md) and [the paced claims](many-shard-failover.md), 8,000 new seeds from 121,000,000 passed every check. With "Let the delegates race a returning replica" too, so did 18,000 from 122,000,000. The goal of 100,000 was not reached.
