@@ -105,6 +105,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
 | [copy-keeps-undone-change](copy-keeps-undone-change.md) | a copy of a clause kept a change that its author had undone, unmarked |
 | [copy-logs-digest-mismatch](copy-logs-digest-mismatch.md) | a restarted coordinator logged "First digest mismatch" |
+| [copy-retries-expired-snapshot](copy-retries-expired-snapshot.md) | A shard copy never finished after a salvage of its source |
 | [copy-repeated-after-owner-change](copy-repeated-after-owner-change.md) | A shard copy that outlasted the retention period started over if the owner had changed |
 | [corrected-key-marked](corrected-key-marked.md) | two typists at one index got a false mark if one corrected a key |
 | [crash-revives-first-key](crash-revives-first-key.md) | after two browser crashes, a corrected key was offered as unsaved |

@@ -103,6 +103,22 @@ class StorageTest {
     }
 
     @Test
+    void copyRestartsAfterSalvageOfItsSource() {
+        cluster.commitEntries(0, 2000);
+        cluster.runFor(Duration.ofSeconds(6));
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
+        TestNode follower = cluster.getNode(2);
+        follower.eraseDisk();
+        follower.start();
+        cluster.waitUntil("a part of the copy", () -> follower.getCount("copy.bytes") > 20_000);
+
+        cluster.getNode(0).getDisk().expireSnapshots();
+
+        cluster.waitUntil("the verification", follower::isVerified);
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
     void copyIsThrottled() {
         for (int count = 0; count < 8; count++) {
             assertThat(cluster.getNode(0).getUser().tryAppend(0, 2 * MEBIBYTE)).isPresent();

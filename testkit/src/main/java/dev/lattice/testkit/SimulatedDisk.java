@@ -88,6 +88,11 @@ public final class SimulatedDisk {
         store.corruptValue(key);
     }
 
+    /** Fails every later read of the store's open snapshots, as a salvage does. */
+    public void expireSnapshots() {
+        store.expireSnapshots();
+    }
+
     private long sampleDelayNanos() {
         return random.nextLong(maxDelayNanos / 10, maxDelayNanos + 1);
     }

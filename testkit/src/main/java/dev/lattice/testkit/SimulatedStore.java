@@ -2,6 +2,7 @@ package dev.lattice.testkit;
 
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.LostRanges;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
     private final ArrayDeque<ArrayDeque<PreviousValue>> unsyncedBatches = new ArrayDeque<>();
     private final Set<Snapshot> sharingSnapshots = new HashSet<>();
     private final Runnable requireFreeSpace;
+    private int snapshotGeneration;
 
     SimulatedStore(Runnable requireFreeSpace) {
         super(new TreeMap<>(Arrays::compareUnsigned));
@@ -28,7 +30,15 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
 
     @Override
     public Snapshot openSnapshot() {
+        int openedGeneration = snapshotGeneration;
         var snapshot = new SortedMapSnapshot(values) {
+            @Override
+            void requireReadable() {
+                if (openedGeneration != snapshotGeneration) {
+                    throw new StorageException("The snapshot precedes a salvage of the simulated store", false, null);
+                }
+            }
+
             @Override
             public void close() {
                 sharingSnapshots.remove(this);
@@ -94,6 +104,10 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
 
     void corruptValue(byte[] key) {
         replaceValue(key, CORRUPT_VALUE);
+    }
+
+    void expireSnapshots() {
+        snapshotGeneration++;
     }
 
     void copyTo(SimulatedStore target) {

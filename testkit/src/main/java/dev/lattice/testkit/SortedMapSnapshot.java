@@ -23,6 +23,7 @@ class SortedMapSnapshot implements KeyValueStore.Snapshot {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        requireReadable();
         byte[] value = values.get(key);
         if (value == null) {
             requireNoLoss(Range.fromKey(key));
@@ -32,6 +33,7 @@ class SortedMapSnapshot implements KeyValueStore.Snapshot {
 
     @Override
     public void scanRange(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
+        requireReadable();
         List<Range> overlaps = readLostRanges().listOverlaps(new Range(startKey, endKey));
         byte[] readableEndKey = overlaps.isEmpty() ? endKey : overlaps.get(0).startKey();
         var entry = values.ceilingEntry(startKey);
@@ -48,6 +50,7 @@ class SortedMapSnapshot implements KeyValueStore.Snapshot {
 
     @Override
     public @Nullable KeyValue findLast(byte[] startKey, byte[] endKey) {
+        requireReadable();
         var entry = values.lowerEntry(endKey);
         KeyValue last = entry == null || Arrays.compareUnsigned(entry.getKey(), startKey) < 0
                 ? null
@@ -55,6 +58,9 @@ class SortedMapSnapshot implements KeyValueStore.Snapshot {
         requireNoLoss(new Range(last == null ? startKey : last.key(), endKey));
         return last;
     }
+
+    /** Throws {@link StorageException} if the snapshot has expired. */
+    void requireReadable() {}
 
     LostRanges readLostRanges() {
         return LostRanges.decode(values.get(LostRanges.createKey()));

@@ -173,6 +173,10 @@ public final class TransferServer {
                 replica,
                 response -> {
                     snapshot.endRead();
+                    if (response instanceof TransferResponse.Unavailable) {
+                        // A salvage fails every earlier snapshot, and the peer's retries would keep this one open.
+                        releaseSnapshots(candidate -> candidate == snapshot);
+                    }
                     respond.accept(response);
                 },
                 read);
