@@ -12,6 +12,8 @@ const REACTION_MILLIS = 1000;
 const RESOLUTION_MILLIS = 50;
 /** An edit at the end of the previous one continues its run within this time. */
 const RUN_PAUSE_MILLIS = 2000;
+/** A run keeps the `seenSeq` of its first key for at most this long. */
+const MAX_RUN_MILLIS = 10_000;
 
 /** What an undo or a redo should do, as its user expects it. */
 interface ExpectedStep {
@@ -73,7 +75,12 @@ export class RandomUser {
     this.#text = document.getText();
     this.#arrivalSeqsByIndex = Array.from(this.#text, () => 0);
     document.on("change", ({ delta, seq, source }) => {
-      const wasNeighborAtLastKey = this.#arrivalSeqsByIndex[this.caretIndex - 1]! <= this.#caretSeq;
+      // Text that arrives and leaves between two keys was never the caret's neighbor.
+      const neighborIndex = this.#arrivalSeqsByIndex
+        .slice(0, this.caretIndex)
+        .findLastIndex((arrivalSeq) => arrivalSeq <= this.#caretSeq);
+      const oldIndexes = Array.from(this.#text, (_, oldIndex) => oldIndex);
+      const isNeighborDeleted = neighborIndex >= 0 && !applyToValues(oldIndexes, delta, -1).includes(neighborIndex);
       this.#arrivalSeqsByIndex = applyToValues(this.#arrivalSeqsByIndex, delta, seq);
       if (source !== "remote") Object.assign(this.#stacks, { undo: [], redo: [] });
       // A second copy does not make the first one new, unless it replaces that.
@@ -86,7 +93,7 @@ export class RandomUser {
       const index = delta.transformPosition(this.caretIndex, true);
       const neighbor = this.#text[this.caretIndex - 1];
       this.#text = document.getText();
-      if (wasNeighborAtLastKey && neighbor !== "\n" && this.#text[index - 1] !== neighbor) this.#lostNeighborSeq = seq;
+      if (isNeighborDeleted && neighbor !== "\n" && this.#text[index - 1] !== neighbor) this.#lostNeighborSeq = seq;
       this.caretIndex = delta.transformPosition(this.caretIndex, document.followsOwnTyping(index));
     });
     document.on("conflicts", () => {
@@ -281,7 +288,9 @@ export class RandomUser {
     const insertedLength = delta.changeLength() + deletedLength;
     const continuesRun =
       nowMillis - timeMillis <= RUN_PAUSE_MILLIS && index <= endIndex && endIndex <= index + deletedLength;
-    const seenSeq = continuesRun ? minSeenSeq : this.#getSeenSeq(REACTION_MILLIS + RESOLUTION_MILLIS);
+    const seenSeq = continuesRun
+      ? Math.max(minSeenSeq, this.#getSeenSeq(MAX_RUN_MILLIS + RESOLUTION_MILLIS))
+      : this.#getSeenSeq(REACTION_MILLIS + RESOLUTION_MILLIS);
     this.#lastEdit = { timeMillis: nowMillis, minSeenSeq: seenSeq, endIndex: index + insertedLength };
     return seenSeq;
   }

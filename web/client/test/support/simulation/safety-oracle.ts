@@ -121,10 +121,12 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
   if (isOnlineKey && !context.isBlind) {
     // A typist writes its own word, whatever another one has just put beside it.
     const { arrivalSeqs = [], minSeenSeq = seenSeq, runLetters = "" } = context;
-    const ownWords = after.text
-      .split(/\s/)
-      .filter((word) => Array.from(word).every((letter) => runLetters.includes(letter)));
-    writtenKeys.push(...ownWords.map((word) => `word:${word}`));
+    const keyStart = Number(delta.ops[0]?.retain ?? 0);
+    const keyEnd = keyStart + sourceIndexes.filter((sourceIndex) => sourceIndex < 0).length;
+    for (const { 0: word, index } of after.text.matchAll(/\S+/g)) {
+      const isAtKey = index <= keyEnd && keyStart <= index + word.length;
+      if (isAtKey && Array.from(word).every((letter) => runLetters.includes(letter))) writtenKeys.push(`word:${word}`);
+    }
     for (let seq = Math.min(minSeenSeq, seenSeq); seq <= seenSeq; seq++) {
       const listSeenFragments = (text: string, seqs: readonly number[]) =>
         listFragments(text.replace(/[^\n]/g, (character, index: number) => (seqs[index]! > seq ? "" : character)));
