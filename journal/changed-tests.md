@@ -292,3 +292,51 @@ The reader found no loss in the other differences from the model. With the fix, 
 | `FanOutTest`, `BatchDelayTest`, `sending-policy.json`, `gateway-probe.test.ts` | Other intervals | They follow deliberate changes, and are still exact. A silent gateway is left within the same 1 s |
 | `DocumentCheckerTest`, `BackupTest`, `StoreSalvageTest`, both `FairShareTest`s, `StoredFormatTest` | Other setups | As strict |
 | Tests of levels 1 to 3 | Deleted, or moved to level 4 | Deleted with their code |
+
+## Second reading of the changes since `9dc44f6c`
+
+A model that wrote none of them read the changed fault tests, oracles and load generator, and two earlier changes. A verdict is from reading unless it reports a run. It judged the changed tests of DOCX only by their authors' lists.
+
+### Conflict oracles
+
+Each exemption followed a seed that had failed. Three were wider than their seeds needed, and were narrowed. Those seeds still pass, and so do 12,000 new ones.
+
+| Exemption | Verdict |
+|---|---|
+| `SimulatedEditor.replacesOwnKeys`: an edit that replaces only its client's unseen keys is typed | Weaker, but no owner can tell it from composed keys. It excuses only the space between two online typists, for an insert of any length |
+| `RandomUser`, the same rule | As above. It also gives that edit a key's own word, which the Java oracle does not |
+| The undo and redo of a choice have that choice's `seenSeq` | Sound: an undo is concurrent with everything since its step, and the choice already had that value |
+| A key writes what it creates on the screen of any `seenSeq` from its run's | Weaker: the SDK uses one of those screens, and the oracle accepts all. **Narrowed** to the documented 10 s of a run |
+| A key writes a word of only its run's letters | Copies the detector's `isEarlierOwnWord`, so the oracle is less independent. **Wider than needed**: it accepted such a word anywhere on the screen. Now only at the key. Triples were always checked |
+| A struck letter is no gap in a format | Sound: it has that format |
+| A key is blind only if the deleted neighbor was there at the last key | Sound for a remote key that comes and goes. **Wider than needed**: it also excused an edit that deleted such a key together with the real neighbor. That is blind again |
+
+### Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DegradedNodesTest.loadThatOverwhelmsEveryNode…` | The next owner is reported after 3 s instead of 1 s | **Weaker, and it hid [a regression](eviction-cost.md#wrong-guesses).** In a run, 1 s gave 600 evictions and 2 s gave 300, against the bound of 16. "Keep two overloaded nodes from displacing each other at once" fixes that, and tests 1, 2, 3 and 8 s with the same bound |
+| `DegradedNodesTest`, three more | A slow node waits 74 s instead of 60; a minority's report counts from 100 ms; a much slower node joins instead of replacing | They follow the deliberate rule, and are still exact. The longer wait is among the documented limits |
+| `SiteTest.overloadOfAllGateways…` | 1 connection instead of 4, and the clients' delay applies before they connect | The limit is restored. The workload is easier, but the old one was a distance that grew after the connection, which the test did not mean |
+| `SiteTest.slowOrLossyLink…` | None | It failed once, with 227 ms, on a flush rule that the next commit replaced. The cause is unknown |
+| `RandomRollbackTest` | A second schedule | Stricter. The first makes the same random draws |
+| `MemberMonitorTest` | One slow link degrades both ends | The deliberate rule, with a shorter delay and a check that it ends with the third member. The half about overload is unchanged |
+| `ShardCountTest.editedShardFailsOver…` | 1,100 ms for the idle shards instead of 500 | **Looser,** by the deliberate pace: the last of eight groups starts after 900 ms. An open of an idle document waits that much longer |
+| `StoredReplicas.isCurrent` | Waits for the repair of a damage marker instead of throwing | Sound: the timeout is unchanged, and every replica must still become current and pass the same check |
+| `DegradedMovesTest` | Idle clients move in the second minute | The deliberate rule. Active clients have the same 1.2 s, and the starved loop the same rate without the first burst |
+| `OpenAndResumeTest.refusesTokenWhoseKeys…` | An expected failure became the expected result | A known issue became a limit, and nothing was fixed. The refusal is the safe answer |
+| `bench reconnect-storm` | Snapshot reads of conflict checks no longer count | **Weaker:** nothing limits those reads in a storm. Resumes must still read none, and `ConflictTest` requires none for a recent edit's check |
+| `ConflictCheck`, `PortedConflictScenarioTest`, `ConflictScenarioTest`, `StoredMarkTest` | Level 4 must give the result of level 5 | Stricter |
+| `ConflictTest.checksNoTypistsInDistantClauses` | Allows provenance records at level 4 | Needed by that design. It still allows no check and no storage read |
+| `AdminReadTest` | Corrupts every value of the state instead of 20 random values | As strict, and independent of the seed |
+| `BackupFaultTest` | Finds its block by compressed bytes, and reads the manifest through the archive's classes; two new tests | As strict. A sample that is in no table file fails the test |
+| `RandomDocumentLog` | Holds, comments and compressed values | More kinds. The seeds give other logs, with fewer `ReadAccess` and `NonceReset` records, but every kind is still required |
+| `EditGenerator`, `LifecycleUser`, `RequestCheck` | Suggestions, and freezes that refuse them | Stricter, with the same limits. With schema 2, a seed now has another schedule, so a seed that `SeedSearchTest` keeps may no longer reach its old bug |
+| `jit-warmup.json` | 7 and 6 keys a second instead of 20 and 12, some readers, and no stored edits | No test or limit uses it. It changes only what a node compiles before it serves |
+| Load generator | At most 32 opens in flight per loop | Only the first opens, before the clock starts. A benchmark no longer shows whether a cluster accepts them at the nominal rate; reconnects are not limited |
+| `RaiseLevelCommandTest`, `SessionRulesTest`, `ImportQueueTest`, `declarations.test.ts`, `TestCluster`, `GatewayHost`, `FakeLog`, `test-release.sh`, the other conflict tests | Other signatures, or more cases | As strict or stricter |
+
+### Changes that could lose data
+
+The same reading found no lost edit or wrong answer in the salvage without an exit, the shorter wait for a witness, the batched requests to the coordinators, the skipped digests, compressed values or the conflict records of level 4. It did not run release 0.4.0.
+It found [a shard copy that never finished](bugs/copy-retries-expired-snapshot.md). The cost of an eviction cannot hold a sequencer that is silent for most gateways, and leases do not depend on it.
