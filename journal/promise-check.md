@@ -429,3 +429,33 @@ with its crash marker, or to an old or empty disk, while the third replica is st
 
 One coordinator logged a ZooKeeper digest mismatch once, for a transaction made while it copied the leader's database. [It was harmless](bugs/copy-logs-digest-mismatch.md).
 Not checked: S3, a process that resumes from a snapshot, unsynced writes, cells, and whether the scenarios detect a deliberately broken delegation rule.
+
+## Check of comments, suggestions, tenants and holds
+
+A model that wrote none of the product recorded SDK and HTTP clients during unseeded kills, pauses, drains and old or empty disks. Its own code checked that:
+
+- each acknowledged edit, suggestion, comment and hold survives once and in order, and anchors keep their character;
+- rejecting a suggester's suggestions undoes its entries, and a held document survives deletions;
+- feeds and listings miss nothing, and no answer names another tenant or side.
+
+| Commit | Sequencers, shards | Also | Faults | Entries | Comments | False reports |
+|---|---|---|---|---|---|---|
+| 7f503059 | 4, 16 | Archive restore | 15 | 8,268 | 3,235 | 6: spaces counted as suggested |
+| 5099175b | 4, 16 | Rolling upgrade | 9 | 7,278 | 2,125 | 95: `frozenSeq` sent to 0.4.0 |
+| 5099175b | 5, 1,024 | | 13 | 8,813 | 3,148 | 0 |
+| 3700c25f | 3, 16 | Both | 10 | 7,790 | 2,299 | 0 |
+| 3700c25f | 5, 64 | | 19 | 10,692 | 4,148 | 0 |
+
+**No run found a product defect.** Another was aborted: its paused nodes got a signal when the launching shell exited. Without its 5 s allowance for the archive's lag, the checker reported 160 losses, so it can fail.
+
+Holds, comments and the feed also survived bad blocks, a forced recovery, a backup and `--time`. Two documents that differed only in private threads gave equal answers, apart from IDs, times and generations.
+Directed requests found:
+
+| Finding | State |
+|---|---|
+| Suggesting on a version before `historyFrom` revealed a replaced image or list | Fixed in cab1b647 |
+| A resume revealed deleted images and lists | Fixed in 520ca371, except for values set on an existing character |
+| A suggester's format of its own insertion, concurrent with an acceptance, is accepted without a mark | Open |
+| An edit on a version before `historyFrom` gets a conflict that names earlier authors | Open |
+
+Not checked: latency, partitions, cells, audit records, browsers, S3 and unsynced writes.
