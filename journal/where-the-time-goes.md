@@ -78,4 +78,4 @@ The first two columns are the last of three alternating pairs, which the host di
 | Sequencers' journal and apply | 0.21 + 0.16 | 0.18 + 0.10 | 0.19 + 0.13 | 0.22 + 0.25 |
 | All server threads | 8.08 | 5.93 | 9.10 | 9.93 |
 
-The gain is mostly in the gateways' kernel time: heartbeats fell from 54,000 a second to 18,000. Some of it is the host's, since the same build took 2.43 and 3.10 there in its more disturbed runs. The read threads and the collector rose.
+On an undisturbed host, 0.4.0 later took only 6.1 to 6.3 cores in all, so most of this gain was the host's. The rest is in the gateways' kernel time: heartbeats fell from 54,000 a second to 18,000. The same build took 2.43 and 3.10 there in its more disturbed runs. The read threads and the collector rose.
