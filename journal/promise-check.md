@@ -445,6 +445,7 @@ A model that wrote none of the product recorded SDK and HTTP clients during unse
 | 5099175b | 5, 1,024 | | 13 | 8,813 | 3,148 | 0 |
 | 3700c25f | 3, 16 | Both | 10 | 7,790 | 2,299 | 0 |
 | 3700c25f | 5, 64 | | 19 | 10,692 | 4,148 | 0 |
+| 825b21e1 | 4, 16 | Both | 8 | 6,517 | 1,875 | 0 |
 
 **No run found a product defect.** Another was aborted: its paused nodes got a signal when the launching shell exited. Without its 5 s allowance for the archive's lag, the checker reported 160 losses, so it can fail.
 
