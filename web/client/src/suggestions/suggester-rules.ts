@@ -3,7 +3,6 @@ import { Delta, type Attributes } from "../delta/delta.js";
 import { type Edit, getOpLength, type RangeReader } from "../delta/edit.js";
 import {
   applyChange,
-  isFormatKey,
   isInsertedBy,
   listSuggestionMarks,
   removeMark,
@@ -32,15 +31,14 @@ function isOwnInsert(attributes: Attributes | undefined, user: string): boolean 
   );
 }
 
+/** A format of the user's own insertion needs a mark too: an editor may accept an earlier version of that insertion. */
 export function isOwnFormat(before: Attributes, change: Attributes, user: string): boolean {
   const after = applyChange(before, change);
   const [oldMarks, newMarks] = [listSuggestionMarks(before), listSuggestionMarks(after)];
-  const isOwnText = isInsertedBy(before, user);
   const changedMarks = listSuggestionMarks(Delta.AttributeMap.diff(before, after));
-  if (changedMarks.some((mark) => mark.kind === "format" && (isOwnText || sharesAddedKey(mark, oldMarks, newMarks))))
-    return false;
+  if (changedMarks.some((mark) => mark.kind === "format" && sharesAddedKey(mark, oldMarks, newMarks))) return false;
   const difference = Delta.AttributeMap.diff(rejectMarks(before, oldMarks, user), rejectMarks(after, newMarks, user));
-  return difference === undefined || (isOwnText && Object.keys(difference).every(isFormatKey));
+  return difference === undefined;
 }
 
 /** With two marks for one key, the result of rejecting both would depend on their order. */

@@ -136,7 +136,6 @@ class Tracker {
     const isLocked = holders.length > 1 || holders.some(({ author }) => author !== this.author);
     if (isLocked || (attributes[key] ?? null) === newValue) return attributes;
     const changed = applyChange(attributes, { [key]: newValue });
-    if (isInsertedBy(attributes, this.author)) return changed;
     const mark =
       holders[0] ??
       marks.find(({ kind, id }) => kind === "format" && id === this.id) ??

@@ -61,6 +61,26 @@ it("keeps a suggester's offline work when a suggestion that it has changed is ac
   expect(sam.getRejections()).toEqual([]);
 });
 
+it("keeps a format of a suggester's own insertion open when an earlier version is accepted", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  const sam = await openAsSuggester(scenario);
+  void suggest(sam, "is [|not ]liable");
+  await scenario.settle();
+  const strike = new Delta().retain(sam.getText().indexOf("not ")).retain(3, { strike: true });
+
+  scenario.alice.disconnect();
+  await expect(sam.submit(strike)).rejects.toMatchObject({ code: "forbidden" });
+  await scenario.cluster.waitFor(sam.suggest(strike));
+  scenario.alice.acceptSuggestions();
+  scenario.alice.reconnect();
+  await scenario.settle();
+
+  expect(scenario.carol.getSuggestions()).toMatchObject([{ insertedText: "", formats: { strike: true } }]);
+  scenario.alice.rejectSuggestions();
+  await scenario.settle();
+  expect(scenario.carol.getContents()).toEqual(new Delta().insert(CONTRACT.replace("is ", "is not ")));
+});
+
 it("turns a suggester's undo of accepted text into a suggested deletion", async () => {
   const scenario = await Scenario.open(CONTRACT);
   const sam = await openAsSuggester(scenario);

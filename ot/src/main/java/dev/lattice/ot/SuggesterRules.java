@@ -59,20 +59,17 @@ public final class SuggesterRules {
                                 mark.kind() != Kind.FORMAT && mark.author().equals(user));
     }
 
+    /** A format of the user's own insertion needs a mark too: an editor may accept an earlier version of that insertion. */
     private static boolean isOwnFormat(Attributes before, Attributes after, String user) {
         List<SuggestionMark> oldMarks = SuggestionMark.listMarks(before);
         List<SuggestionMark> newMarks = SuggestionMark.listMarks(after);
-        boolean isOwnText = SuggestionMark.isInsertedBy(before, user);
         for (SuggestionMark mark : newMarks) {
-            if (mark.kind() == Kind.FORMAT
-                    && !oldMarks.contains(mark)
-                    && (isOwnText || sharesAddedKey(mark, oldMarks, newMarks))) {
+            if (mark.kind() == Kind.FORMAT && !oldMarks.contains(mark) && sharesAddedKey(mark, oldMarks, newMarks)) {
                 return false;
             }
         }
         Attributes change = rejectMarks(before, oldMarks, user).computeChange(rejectMarks(after, newMarks, user));
-        return change.isEmpty()
-                || (isOwnText && change.toMap().keySet().stream().allMatch(SuggestionMark::isFormatKey));
+        return change.isEmpty();
     }
 
     /** With two marks for one key, the result of rejecting both would depend on their order. */

@@ -91,9 +91,6 @@ public record SuggestionTracker(String id, String author) {
             return attributes;
         }
         Attributes changed = attributes.withValue(key, change.newValue());
-        if (SuggestionMark.isInsertedBy(attributes, author)) {
-            return changed;
-        }
         SuggestionMark mark = !holders.isEmpty()
                 ? holders.get(0)
                 : marks.stream()

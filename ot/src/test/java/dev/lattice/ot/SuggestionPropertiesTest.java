@@ -106,6 +106,30 @@ class SuggestionPropertiesTest {
     }
 
     @Test
+    void aFormatOfAnOwnInsertionStaysOpenWhenTheEarlierVersionIsAccepted() {
+        Document inserted = Document.fromContent(Delta.builder()
+                .insert("not", Attributes.of("ins", "a:sam"))
+                .insert("\n")
+                .build());
+        Delta acceptance = new SuggestionResolver(Decision.ACCEPT, id -> true)
+                .createEdit(inserted.toDelta().getComponents());
+        for (Attributes format : List.of(Attributes.of("strike", true), Attributes.of("link", "https://example.com"))) {
+            Delta plain = Delta.builder().retain(3, format).build();
+            assertThatThrownBy(() -> SuggesterRules.validateEdit(plain, inserted, "sam"))
+                    .hasMessageContaining("can only suggest");
+            Delta tracked = new SuggestionTracker("b", "sam").trackEdit(plain, inserted);
+            SuggesterRules.validateEdit(tracked, inserted, "sam");
+
+            // The two edits change disjoint keys, so transformation leaves the acceptance unchanged.
+            Document accepted = applyEdit(applyEdit(inserted, tracked), acceptance);
+
+            assertThat(listSuggestions(accepted)).extracting(Suggestion::id).containsExactly("b:sam");
+            assertThat(resolve(accepted, Decision.REJECT, id -> true).toDelta())
+                    .isEqualTo(Document.fromText("not\n").toDelta());
+        }
+    }
+
+    @Test
     void refusesASecondMarkForOneFormat() {
         Document content = Document.fromText("\n");
         content.apply(new SuggestionTracker("a", "sam")
