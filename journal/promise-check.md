@@ -456,7 +456,7 @@ Directed requests found:
 |---|---|
 | Suggesting on a version before `historyFrom` revealed a replaced image or list | Fixed in cab1b647 |
 | A resume revealed deleted images and lists | Fixed in 520ca371, except for values set on an existing character |
-| A suggester's format of its own insertion, concurrent with an acceptance, is accepted without a mark | Open |
+| A suggester's format of its own insertion, concurrent with an acceptance, is accepted without a mark | Fixed; not yet a change of a format that is already suggested |
 | An edit on a version before `historyFrom` gets a conflict that names earlier authors | Open |
 
 Not checked: latency, partitions, cells, audit records, browsers, S3 and unsynced writes.
