@@ -4,7 +4,7 @@
 #   kubectl create secret generic lattice-archive --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
 # After applying, once:
 #   kubectl exec lattice-sequencer-0 -- /opt/lattice/lattice admin init
-# For three sites, set the sequencers' replicas to 6 or 9, and pass that number to init as --sequencers (docs/runbook.md#three-sites).
+# For three sites, set the sequencers' replicas to 6 or 9, and pass that number to init as --sequencers (docs/operators/runbook.md#three-sites).
 # Applying a change restarts only the archivers. deploy/kubernetes-restart.sh then restarts the pods in the runbook's order.
 apiVersion: v1
 kind: ConfigMap

@@ -219,7 +219,7 @@ A model that wrote none of them read the changed tests. A verdict is from readin
 | `DamageLocatorTest` | One call per 64 bad blocks | Sound: the same key is required, for longer runs |
 | `VerificationTest`, `ShardRecoveryPlannerTest`, `ZooKeeperMetadataStoreTest`, `ReportedRecordsTest`, `ForeignClusterTest`, `MemberMonitorTest`, `DecoderFuzzTest` | Other epochs and signatures | As strict |
 | `TestCluster`, `RevocationTest` | Repeats a 429 that has `Retry-After` | Weaker, as the API prescribes. A needless 429 no longer fails these tests; the test of the quota sends once |
-| The SDK's `safety-oracle.ts` (new) | Exemptions that followed its reports | Each matches a rule of `docs/conflicts.md`, but two are wider: any fragment with whitespace between two online typists, and every other fault of a letter that was ever duplicated |
+| The SDK's `safety-oracle.ts` (new) | Exemptions that followed its reports | Each matches a rule of `docs/lawyers/conflicts.md`, but two are wider: any fragment with whitespace between two online typists, and every other fault of a letter that was ever duplicated |
 | `scripts/test.sh`, `.ci/run`, `test-release.sh`, `test-upgrade.sh` | Suites on their own cores | Every earlier command remains. After a whole run, every Java test class had a report. `model` and `upgrade` are new |
 | `ColdStartPolicyTest`, `BenchCommandTest`, `SamePositionCommandTest`, the fault suites | Fixed seeds | Repeatable, but only `--stress` tries new seeds, and it does not vary these three tests |
 

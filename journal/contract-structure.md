@@ -7,7 +7,7 @@ references of a 75-page agreement text, and the first inserted clause made them 
 
 ## Design
 
-Only text and attributes, as [docs/content.md](../docs/content.md) defines them. Everything else is derived by `Layout`, which has one result for any valid sequence. Java and TypeScript each implement it.
+Only text and attributes, as [docs/integrators/content.md](../docs/integrators/content.md) defines them. Everything else is derived by `Layout`, which has one result for any valid sequence. Java and TypeScript each implement it.
 
 | Decision | Rejected (not built) | Why |
 |---|---|---|

@@ -42,7 +42,7 @@ A rule can only choose W. Neither rule's stops contain the other's, and the old 
 | An in-sync set, as in Kafka: one write removes the replica | Built ("Try an in-sync set without delegates", removed by the next commit). It is the fastest. But it is safe only if a takeover waits for the whole set (the model's `no-delegate` loses an entry otherwise). So a replica that was late, followed by the owner's death, stops the shard: 18 of the 29 cases of `DelegationTest` failed. And a replica returns only through a new epoch, which reloads every document |
 | A substitute that stores entries | Not built. It needs an epoch change, a bounded log on a node without the shard, and fetches from it. It would save the second round trip |
 | Delegates that store positions *in parallel* with the append | Rejected by the model (`early-positions`): a resumed owner overwrites a position by one of its fork. Without any rollback, an owner that dies between the two sends also leaves a position that no survivor has |
-| **Delegates that store positions after the in-sync set has the entry** | Chosen. It is the in-sync set with a remedy, and needs no epoch change. [Safety](../docs/safety.md#delegates) has the rules |
+| **Delegates that store positions after the in-sync set has the entry** | Chosen. It is the in-sync set with a remedy, and needs no epoch change. [Safety](../docs/contributors/safety.md#delegates) has the rules |
 | The follower forwards the position to a delegate in its own site | Not built. It would save the round trip too, but the position would precede the owner's own sync |
 
 A delegate in the owner's site alone would cost 1 ms instead of 15. It would fail with that site, so a flapping site followed by a lost one would stop shards. One in each remaining site is therefore required.

@@ -76,7 +76,7 @@ the distance is mostly [wakeups for single keystrokes](wakeup-cost.md), and comp
 
 ## A cluster at peak load
 
-`peak` is 400,000 connections on 40 gateways, 60,000 keystrokes/s and 5.5 million deliveries/s, with mutual TLS between nodes, on JDK 25. [Benchmarks](../docs/benchmarks.md#distributed-runs) gives the commands,
+`peak` is 400,000 connections on 40 gateways, 60,000 keystrokes/s and 5.5 million deliveries/s, with mutual TLS between nodes, on JDK 25. [Benchmarks](../docs/contributors/benchmarks.md#distributed-runs) gives the commands,
 and [the reports](results-0.1.0/cluster) are kept. Stored documents are shorter than real contracts, to fit the disks and the preload time, except for 400 to 2,000 documents of 350,000 characters. Documents with typists have real lengths.
 
 The machines are virtual (AMD EPYC, 4 GiB per core), and their speeds differ by up to two times. Their traffic passes through a user-space tunnel on their own cores. At peak load a bare round trip between two

@@ -47,7 +47,7 @@ A virtual machine with 32 AMD EPYC cores, over loopback. The editor's rows are i
 
 | Other benchmarks, three runs each | Target | p99 in ms | 0.1.0, alternating |
 |---|---|---|---|
-| [Editor](../docs/editor.md), remote keystroke to paint with 300 typists in 300,000 characters; headless Chromium, 15 s | 100 | 72, 75, 81 | 75, 81, 97 |
+| [Editor](../docs/lawyers/editor.md), remote keystroke to paint with 300 typists in 300,000 characters; headless Chromium, 15 s | 100 | 72, 75, 81 | 75, 81, 97 |
 | The same in 1,000,000 characters | 200 | 149, 164, 183 | 157, 206, 206 |
 | [peer-bench](../bench/peer-adapter/README.md), a room of 1,500 typists on 4 server cores | 200, with 2,000 typists | **4,391, 5,636 and a timeout** | 692, 819, 4,882 |
 

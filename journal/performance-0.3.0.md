@@ -42,7 +42,7 @@ The network is the one described [below](#a-cluster-at-peak-load). Latencies are
 | Promises 1 to 4 | Kept | Kept |
 | Promise 5 | **Broken** with the warm-up: the gateway machines were at their packet limit | Kept |
 
-The [distributed run](../docs/benchmarks.md#distributed-runs) was `peak --seed 300118451 --set stored.characters=1000`; today that load also needs `--set presence=false`. The second added `--scale 5`, and `--set` for `idle.connections=895000`, `stored.documents=2000000`,
+The [distributed run](../docs/contributors/benchmarks.md#distributed-runs) was `peak --seed 300118451 --set stored.characters=1000`; today that load also needs `--set presence=false`. The second added `--scale 5`, and `--set` for `idle.connections=895000`, `stored.documents=2000000`,
 `stored.largeDocuments=2000`, `groups.1.keysPerSecond=5` and `groups.2.keysPerSecond=5`. The [journal](thousand-machines.md) has the rehearsals and the causes.
 
 ### At ten times the peak
@@ -58,7 +58,7 @@ This is not measured. With 120 sequencers and 400 gateways, these are expected t
 `peak` is 400,000 connections, 60,000 keystrokes/s and 5.4 million deliveries/s, with presence. The **reference cluster** has 211 cores in three zones: 3 coordinators of 1 core, 12 sequencers of 4 in four cells, and 40 gateways of 4.
 56 machines of 4 cores generated the load. All were virtual (JDK 25), with default settings, mutual TLS between nodes and none to the clients. The cluster stored 400,000 **short** documents, with a median of 1,000 characters, and 1,500 of 350,000.
 
-The machines' traffic passes through a user-space tunnel on their own cores, and their speeds can differ by a factor of two. [The floor](../docs/benchmarks.md#the-floor) shows what that costs: it followed each run with the same machines and seed, a 10 ms tick, and no idle connections or presence.
+The machines' traffic passes through a user-space tunnel on their own cores, and their speeds can differ by a factor of two. [The floor](../docs/contributors/benchmarks.md#the-floor) shows what that costs: it followed each run with the same machines and seed, a 10 ms tick, and no idle connections or presence.
 
 Each row is one run of `8522f68`: a 15 s warm-up in which everyone starts typing at once, and 25 measured seconds (59 at 1.76 keys/s). Latencies are in ms, for the worst class of documents. **The target, 1.15 times the floor's p99 with the warm-up, is missed.**
 
@@ -70,7 +70,7 @@ Each row is one run of `8522f68`: a 15 s warm-up in which everyone starts typing
 | [1.76, on 111 cores](../bench/results/cluster/111-cores.txt): 9 sequencers, and 18 machines with two gateways each | 73 | 166 | **205** | | 15; 51 | **330** | 19.3 | 72,000 |
 | For comparison: 1.76, release 0.2.0 **without presence**, before the upgrade below | 32 | 74 | 80 | | 7.0; 26 | 236 | 24.7 | 48,000 |
 
-Every run on the reference cluster kept all five promises. **The run on 111 cores broke promise 5** with its warm-up. The median is 12 ms above that of 0.2.0, because [busy nodes batch](../docs/architecture.md#fan-out-and-resume) to save CPU and packets.
+Every run on the reference cluster kept all five promises. **The run on 111 cores broke promise 5** with its warm-up. The median is 12 ms above that of 0.2.0, because [busy nodes batch](../docs/contributors/architecture.md#fan-out-and-resume) to save CPU and packets.
 A cold open is of 350,000 characters. Packets are in and out together, on the median machine.
 
 ### Faults at peak load
@@ -169,7 +169,7 @@ A redline of a million edits **misses its target of 1 s:** 1.5 s for recorded ty
 
 ### Lost zones and stalls
 
-One run of each [workload](../docs/benchmarks.md#built-in-workloads) per column, beside other work at load averages of 7 to 57. Half of the clients are the SDK, and each figure is that of the worst class. Every run kept all five promises.
+One run of each [workload](../docs/contributors/benchmarks.md#built-in-workloads) per column, beside other work at load averages of 7 to 57. Half of the clients are the SDK, and each figure is that of the worst class. Every run kept all five promises.
 
 | Command | Figure | Target | Direct | `--load-balancer nginx` | `haproxy` |
 |---|---|---|---|---|---|

@@ -6,7 +6,7 @@ The rules for rollbacks had been added one bug at a time, and a review found tha
 
 ## Design
 
-One process chooses a node and a step. Entries form a tree and a log is its last entry, so "contains" is one bit test. [The safety page](../docs/safety.md) has the rules and what is left out.
+One process chooses a node and a step. Entries form a tree and a log is its last entry, so "contains" is one bit test. [The safety page](../docs/contributors/safety.md) has the rules and what is left out.
 
 | Choice | Why, and what it gained |
 |---|---|

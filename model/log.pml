@@ -1,6 +1,6 @@
 /*
  * The fenced log of one shard: records, promises, takeovers, commits, delegations, one move and one rollback.
- * The invariant is in commitEntry. docs/safety.md has the argument and what the model omits; check.sh runs it.
+ * The invariant is in commitEntry. docs/contributors/safety.md has the argument and what the model omits; check.sh runs it.
  *
  * Each step is one event at one node. There are no clocks or leases, so a node may act on what it has learned at any later
  * time, which covers every pause, lost message and network cut. Nodes, records and entries are numbered from 0, and a set

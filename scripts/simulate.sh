@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the deterministic simulator, and first builds it if it is outdated. See docs/guarantees.md.
+# Runs the deterministic simulator, and first builds it if it is outdated. See docs/contributors/testing.md.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 

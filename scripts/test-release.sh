@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the release archive outside the checkout, deploys it on loopback as docs/runbook.md describes, with mutual
+# Installs the release archive outside the checkout, deploys it on loopback as docs/operators/runbook.md describes, with mutual
 # TLS and behind nginx, and runs a hot room through it while a gateway restarts.
 set -euo pipefail
 

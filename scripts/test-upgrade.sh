@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts a local cluster on an earlier commit and upgrades it node by node, as docs/runbook.md describes, through the
+# Starts a local cluster on an earlier commit and upgrades it node by node, as docs/operators/runbook.md describes, through the
 # rise of the feature level. Clients of the earlier commit edit throughout, and the benchmark's checker compares what
 # they saw with the stored logs.
 set -euo pipefail

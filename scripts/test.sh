@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the test suites, each on cores of its own. `./lattice test` calls it. See docs/testing.md.
+# Runs the test suites, each on cores of its own. `./lattice test` calls it. See docs/contributors/testing.md.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 

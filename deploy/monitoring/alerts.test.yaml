@@ -370,7 +370,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: lattice, instance: n1, certificate: cluster}
             exp_annotations:
-              summary: A node's cluster credentials expire within 60 days. Replace them as docs/security.md describes.
+              summary: A node's cluster credentials expire within 60 days. Replace them as docs/operators/configuration.md describes.
   - interval: 1m
     input_series:
       - {series: 'lattice_certificate_remaining_seconds{job="lattice",instance="n1",certificate="cluster"}', values: 5300000x20}

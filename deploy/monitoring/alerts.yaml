@@ -1,4 +1,4 @@
-# Prometheus rules for nodes that are scraped as job="lattice". See docs/runbook.md.
+# Prometheus rules for nodes that are scraped as job="lattice". See docs/operators/runbook.md.
 groups:
   - name: lattice
     rules:
@@ -69,7 +69,7 @@ groups:
         expr: lattice_certificate_remaining_seconds{certificate="cluster"} < 60 * 86400
         labels: {severity: warning}
         annotations:
-          summary: A node's cluster credentials expire within 60 days. Replace them as docs/security.md describes.
+          summary: A node's cluster credentials expire within 60 days. Replace them as docs/operators/configuration.md describes.
       - alert: LatticeNodeDegraded
         expr: max(lattice_coordination_sequencers_degraded + lattice_coordination_gateways_degraded > 0)
         for: 2m

@@ -10,6 +10,6 @@ A model tester found it on `672cf1ba`, with real processes. Alice wrote `1,000,0
 
 ## Not changed
 
-If Bob deletes the whole word `not` from Alice's new clause, the rest stays Alice's and Bob is not named. Neither version has that word, so a net difference has no passage for it, and Bob wrote none of the remaining words. `docs/history.md` states this.
+If Bob deletes the whole word `not` from Alice's new clause, the rest stays Alice's and Bob is not named. Neither version has that word, so a net difference has no passage for it, and Bob wrote none of the remaining words. `docs/lawyers/history.md` states this.
 
 A chosen wording stays the chooser's. Its entry equals that of a user who cuts `300500` to `500` against the intent of both writers, and a flag from the client would let the client decide authorship. Moved text from before `from` stays the mover's, because its writer changed nothing in that range.

@@ -11,7 +11,7 @@ So it follows later revisions, further moves, a revision that is composed with t
 
 **Failed attempt.** The first version aligned only whole words of the insert. The new property test showed that undos can restore a word in parts, so the insert that completes a passage now counts for all of it, also where an earlier part matched the wrong one of two equal words (seeds 7 and 11).
 
-**Limits.** The log does not say that an insert is a paste, so the thresholds in docs/conflicts.md decide. The remaining cases are in [undo-marks-equal-insert](undo-marks-equal-insert.md) and [undo-marks-equal-neighbor](undo-marks-equal-neighbor.md).
+**Limits.** The log does not say that an insert is a paste, so the thresholds in docs/lawyers/conflicts.md decide. The remaining cases are in [undo-marks-equal-insert](undo-marks-equal-insert.md) and [undo-marks-equal-neighbor](undo-marks-equal-neighbor.md).
 
 **Test.** `web/client/test/unit/undo-after-remote-change.test.ts`: the cases on moved typing and restored words, and the property test "an undo marks its moved text". They fail without the fix. The tester's cases were repeated on a cluster.
 

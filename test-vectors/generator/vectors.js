@@ -1,4 +1,4 @@
-// Expected results: operations from quill-delta, and the encoding and checksum written from docs/protocol.md alone.
+// Expected results: operations from quill-delta, and the encoding and checksum written from docs/integrators/protocol.md alone.
 import { writeFileSync } from "node:fs";
 import Delta from "quill-delta";
 import { RandomDeltas } from "./random-deltas.js";

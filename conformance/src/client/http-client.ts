@@ -7,7 +7,7 @@ import { type Claims, getGatewayUrl, type Service, signToken } from "./service.j
 const REQUEST_TIMEOUT_MILLIS = 3000;
 const RETRY_TIMEOUT_MILLIS = 240_000;
 
-/** The fields of every response of docs/http-api.md. Each operation reads those that its status guarantees. */
+/** The fields of every response of docs/integrators/http-api.md. Each operation reads those that its status guarantees. */
 interface ResponseBody {
   code?: string;
   seq: number;
@@ -28,7 +28,7 @@ interface RepeatedResponse extends HttpResponse {
   gatewayUrls: string[];
 }
 
-/** The HTTP API of docs/http-api.md for one user. It records every result. */
+/** The HTTP API of docs/integrators/http-api.md for one user. It records every result. */
 export class HttpClient {
   readonly #token: string;
 

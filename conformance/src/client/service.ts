@@ -19,7 +19,7 @@ export function getGatewayUrl(service: Service, gatewayIndex: number): string {
   return service.gatewayUrls[gatewayIndex % service.gatewayUrls.length]!;
 }
 
-/** Signs a JWT as docs/security.md describes it. By default it makes `claims.sub` an editor of every document. */
+/** Signs a JWT as docs/integrators/security.md describes it. By default it makes `claims.sub` an editor of every document. */
 export function signToken(service: Service, claims: Claims): string {
   const exp = Math.floor(Date.now() / 1000) + 24 * 3600;
   const signedPart = [

@@ -31,7 +31,7 @@ interface PendingEdit {
   sent?: { clientSeq: number; at: number };
 }
 
-/** The editing client of docs/protocol.md. It sends valid edits only, so a rejection is a violation. */
+/** The editing client of docs/integrators/protocol.md. It sends valid edits only, so a rejection is a violation. */
 export class StreamClient {
   readonly copy = new LocalCopy();
   readonly #pendingEdits: PendingEdit[] = [];

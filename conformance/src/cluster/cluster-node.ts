@@ -12,7 +12,7 @@ export const READY_TIMEOUT_MILLIS = 120_000;
 
 export type Role = "coordinator" | "sequencer" | "gateway";
 
-/** One server process, started with the production commands of docs/runbook.md. */
+/** One server process, started with the production commands of docs/operators/runbook.md. */
 export class ClusterNode {
   readonly dataDirectory: string;
   /** Describes each exit that the test did not cause. */

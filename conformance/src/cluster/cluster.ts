@@ -29,7 +29,7 @@ export interface ClusterOptions {
   loadBalancerKind: LoadBalancerKind | undefined;
 }
 
-/** A cluster that is created and operated as docs/runbook.md describes. */
+/** A cluster that is created and operated as docs/operators/runbook.md describes. */
 export class Cluster {
   readonly coordinators: ClusterNode[];
   readonly sequencers: ClusterNode[];

@@ -1,4 +1,4 @@
-/** The primitive types of docs/protocol.md, "Encoding". */
+/** The primitive types of docs/integrators/protocol.md, "Encoding". */
 
 const UTF8_DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 

@@ -1,4 +1,4 @@
-/** The binary delta format of docs/protocol.md. All delta arithmetic comes from quill-delta, the oracle. */
+/** The binary delta format of docs/integrators/protocol.md. All delta arithmetic comes from quill-delta, the oracle. */
 import { createHash } from "node:crypto";
 import quillDelta, { type AttributeMap, type Op } from "quill-delta";
 import { ByteReader, ByteWriter } from "./bytes.js";

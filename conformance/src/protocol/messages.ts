@@ -1,4 +1,4 @@
-/** The WebSocket messages of docs/protocol.md, without presence and token refresh. */
+/** The WebSocket messages of docs/integrators/protocol.md, without presence and token refresh. */
 import { ByteReader, ByteWriter } from "./bytes.js";
 import { decodeDelta, type Delta, encodeDelta } from "./delta.js";
 

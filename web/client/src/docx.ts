@@ -8,7 +8,7 @@ export type DocxFile = Blob | ArrayBuffer | Uint8Array;
 
 /** Something that an import did not keep as the file has it. */
 export interface Omission {
-  /** Stable, such as "tracked_changes". See docs/docx.md. */
+  /** Stable, such as "tracked_changes". See docs/lawyers/word-files.md. */
   readonly code: string;
   readonly count: number;
   /** A sentence for the user. */

@@ -1,4 +1,4 @@
-/** An error with a stable `code`: one of the server's, or one of the SDK's own that docs/sdk.md lists. */
+/** An error with a stable `code`: one of the server's, or one of the SDK's own that docs/integrators/sdk.md lists. */
 export class LatticeError extends Error {
   override readonly name = "LatticeError";
 

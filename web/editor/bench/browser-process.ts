@@ -1,5 +1,5 @@
 // Joins Chromium to a run of `lattice bench`, and reports its keystroke-to-paint latencies and its cost.
-// docs/benchmarks.md describes the method.
+// docs/contributors/benchmarks.md describes the method.
 import { setTimeout as sleep } from "node:timers/promises";
 import { Delta, LatticeClient, type LatticeDocument } from "@lattice-docs/client";
 import type { JSHandle } from "playwright-core";

@@ -1,7 +1,7 @@
 import type { Edit } from "../delta/edit.js";
 import { getHunks, type Range } from "../delta/hunks.js";
 
-/** Moves a thread's range past `edit` as the owner does, by the rules under "Anchors" in docs/negotiation.md. */
+/** Moves a thread's range past `edit` as the owner does, by the rules under "Comments" in docs/integrators/protocol.md. */
 export function transformAnchor(range: Range, edit: Edit): void {
   const { start, end } = range;
   if (edit.index > end) return;

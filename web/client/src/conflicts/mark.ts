@@ -18,7 +18,7 @@ export interface MarkChanges {
   readonly removedIds: readonly string[] | null;
 }
 
-/** Moves `range` past `edit` as the owner does, by the rule under "Marks" in docs/protocol.md. */
+/** Moves `range` past `edit` as the owner does, by the rule under "Marks" in docs/integrators/protocol.md. */
 export function transformMark(range: Range, edit: Edit): void {
   const { start, end } = range;
   if (edit.index > end) return;

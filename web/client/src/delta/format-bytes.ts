@@ -1,4 +1,4 @@
-// The size of formatting, as "Limits" in docs/http-api.md defines it.
+// The size of formatting, as "Sizes" in docs/limits.md defines it.
 import type { Attributes, Op } from "./delta.js";
 
 const BYTES_PER_RUN = 8;

@@ -1,4 +1,4 @@
-// The document schema, as docs/content.md defines it.
+// The document schema, as docs/integrators/content.md defines it.
 import { SCHEMA_TABLE } from "./schema-table.js";
 
 export const SCHEMA_VERSION = 2;

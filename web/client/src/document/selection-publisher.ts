@@ -9,7 +9,7 @@ import { findAuthorCursor } from "./participant-tracker.js";
 
 const MIN_INTERVAL_MILLIS = 500;
 
-/** Follows this user's selection through edits, and reports it by the rules under "Presence" in docs/protocol.md. */
+/** Follows this user's selection through edits, and reports it by the rules under "Presence" in docs/integrators/protocol.md. */
 export class SelectionPublisher {
   readonly #state: SyncState;
   readonly #stream: Stream;

@@ -1,4 +1,4 @@
-// The value of the `list` attribute. See docs/content.md.
+// The value of the `list` attribute. See docs/integrators/content.md.
 import { isValidAttribute } from "../delta/schema.js";
 import { LatticeError } from "../errors.js";
 import { createId } from "./ids.js";

@@ -3,7 +3,7 @@ import { LatticeError } from "../errors.js";
 const MAX_VARINT_BYTES = 8;
 const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
-/** Reads the field types of docs/protocol.md. Reading past `limit` throws `protocol_error`. */
+/** Reads the field types of docs/integrators/protocol.md. Reading past `limit` throws `protocol_error`. */
 export class ByteReader {
   position = 0;
   limit: number;

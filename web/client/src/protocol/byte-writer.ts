@@ -6,7 +6,7 @@ export function encodeUtf8(text: string): Uint8Array {
   return text.length === 1 && text.charCodeAt(0) < 0x80 ? Uint8Array.of(text.charCodeAt(0)) : textEncoder.encode(text);
 }
 
-/** Writes the field types of docs/protocol.md to a growing buffer. */
+/** Writes the field types of docs/integrators/protocol.md to a growing buffer. */
 export class ByteWriter {
   #bytes = new Uint8Array(INITIAL_CAPACITY);
   #length = 0;

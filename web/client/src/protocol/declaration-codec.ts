@@ -1,4 +1,4 @@
-// See "Declarations" in docs/protocol.md. All types survive `structuredClone`, and their values are never modified.
+// See "Declarations" in docs/integrators/protocol.md. All types survive `structuredClone`, and their values are never modified.
 import { ByteWriter } from "./byte-writer.js";
 
 export const MAX_LIST_SIZE = 65_536;

@@ -1,4 +1,4 @@
-// The content checksum of docs/protocol.md. It is a polynomial, so the checksums of two parts give that of the whole.
+// The content checksum of docs/integrators/protocol.md. It is a polynomial, so the checksums of two parts give that of the whole.
 import type { Attributes } from "../delta/delta.js";
 import { encodeAttributes } from "../delta/format-bytes.js";
 

@@ -38,7 +38,7 @@ export class Rope {
     return runs;
   }
 
-  /** Returns the checksum of docs/protocol.md. */
+  /** Returns the checksum of docs/integrators/protocol.md. */
   getChecksum(): number {
     return this.#root.getChecksum() >>> 0;
   }

@@ -18,7 +18,7 @@ const MAX_TIMEOUT_MILLIS = 4000;
 const MAX_TIMEOUT_COUNT = 3;
 
 /**
- * Decides when pending edits are sent and resent, by the sending policy in docs/protocol.md.
+ * Decides when pending edits are sent and resent, by the sending policy in docs/integrators/protocol.md.
  *
  * States: stopped -> waiting (`start`); waiting -> sending (the awaited seq and time are reached, or the wait times
  * out), which begins a new attempt; sending -> waiting (RESEND or RESET); any -> stopped (`stop`).

@@ -13,7 +13,7 @@ const NEAR_DISTANCE = 32;
 const MAX_ORIGINALS_BYTES = 4 << 20;
 
 /**
- * Copies the pending edits before remote entries transform them, by the rules under "Originals" in docs/protocol.md. Only
+ * Copies the pending edits before remote entries transform them, by the rules in journal/level-4-conflicts.md. Only
  * edits that are sent without a declaration need that.
  */
 export class Originals {

@@ -1,6 +1,6 @@
 import { type Edit, getOpLength } from "../delta/edit.js";
 
-/** The range of the local copy that this client has inserted without moving elsewhere. See docs/protocol.md. */
+/** The range of the local copy that this client has inserted without moving elsewhere. See docs/integrators/protocol.md. */
 export class TypingRun {
   #startIndex = 0;
   #endIndex = 0;

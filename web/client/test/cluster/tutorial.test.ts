@@ -28,7 +28,7 @@ it("runs the tutorial's program, which prints what the page says", async () => {
   onTestFinished(() => author.close());
   await author.createDocument("template", "The Buyer shall pay within 100 days.\n");
   await writeFile(path.join(directory, "draft.docx"), await author.getHistory("template").exportDocx());
-  const tutorial = await readFile(path.join(ROOT_DIRECTORY, "docs/tutorial.md"), "utf8");
+  const tutorial = await readFile(path.join(ROOT_DIRECTORY, "docs/integrators/tutorial.md"), "utf8");
   await writeFile(path.join(directory, "deal.mjs"), extractBlocks(tutorial, "js"));
 
   const { stdout } = await promisify(execFile)(process.execPath, ["deal.mjs"], {

@@ -1,4 +1,4 @@
-// The server side of docs/protocol.md for one connection, over an in-memory socket with faults.
+// The server side of docs/integrators/protocol.md for one connection, over an in-memory socket with faults.
 import { Delta } from "../../src/delta/delta.js";
 import { Edit } from "../../src/delta/edit.js";
 import type { Socket, SocketListener } from "../../src/platform/platform.js";

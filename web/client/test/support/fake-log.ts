@@ -90,7 +90,7 @@ export function getDeltaText(content: Delta): string {
   return content.ops.map(({ insert }) => insert as string).join("");
 }
 
-/** The checksum exactly as docs/protocol.md states it. */
+/** The checksum exactly as docs/integrators/protocol.md states it. */
 export function computeChecksum(content: Delta): number {
   let checksum = 0;
   for (const { insert, attributes } of content.ops) {

@@ -1,4 +1,4 @@
-// Runs the scripts that also hold the Java client to the rules of docs/protocol.md.
+// Runs the scripts that also hold the Java client to the rules of docs/integrators/protocol.md.
 import { expect, it } from "vitest";
 import { Delta, type Op } from "../../src/delta/delta.js";
 import { ByteWriter } from "../../src/protocol/byte-writer.js";

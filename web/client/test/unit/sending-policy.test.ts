@@ -1,4 +1,4 @@
-// Runs the scripts that also hold the Java client to the sending policy of docs/protocol.md.
+// Runs the scripts that also hold the Java client to the sending policy of docs/integrators/protocol.md.
 import { expect, it } from "vitest";
 import { BaseClient } from "../../src/base-client.js";
 import { Edit } from "../../src/delta/edit.js";

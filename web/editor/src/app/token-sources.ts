@@ -1,4 +1,4 @@
-// The messages are described under "Renewing the token" in docs/editor.md.
+// The messages are described under "Renewing the token" in docs/integrators/embedding.md.
 import type { EditorLink } from "./editor-link.js";
 
 const REQUEST_TYPE = "lattice-token-request";

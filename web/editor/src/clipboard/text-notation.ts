@@ -1,4 +1,4 @@
-// The notation of the server's text export, for the formats that change what text means. See docs/history.md.
+// The notation of the server's text export, for the formats that change what text means. See docs/lawyers/history.md.
 import { isSuggestedDeletion } from "@lattice-docs/client";
 import type { MarkType, Node } from "prosemirror-model";
 import { createMark, getMarkAttributes } from "../binding/conversion.js";

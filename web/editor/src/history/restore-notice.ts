@@ -1,7 +1,7 @@
 import type { EditorContext } from "../app/context.js";
 import { readNameLookup } from "./author-names.js";
 
-/** Captures the restored version. See docs/history.md. */
+/** Captures the restored version. See docs/lawyers/history.md. */
 const RESTORE_CLIENT_ID = /^restore:(\d+):\d+$/;
 
 /** Announces each restore, which would otherwise look like lost work. */

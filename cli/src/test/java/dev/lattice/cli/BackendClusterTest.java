@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What docs/backend.md describes, on a cluster with enough shards that owners cache their IDs, and that a cursor needs its stored part. */
+/** What docs/integrators/backend.md describes, on a cluster with enough shards that owners cache their IDs, and that a cursor needs its stored part. */
 class BackendClusterTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int SHARD_COUNT = 1_024;

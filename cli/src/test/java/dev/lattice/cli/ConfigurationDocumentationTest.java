@@ -24,7 +24,7 @@ class ConfigurationDocumentationTest {
                 .map(OptionSpec::longestName)
                 .collect(Collectors.toSet());
 
-        Set<String> documentedOptions = Files.readAllLines(Path.of("..", "docs", "configuration.md")).stream()
+        Set<String> documentedOptions = Files.readAllLines(Path.of("..", "docs", "operators", "configuration.md")).stream()
                 .filter(line -> line.startsWith("| `--"))
                 .flatMap(line -> Pattern.compile("--[a-z-]+")
                         .matcher(line.split("\\|", -1)[1])

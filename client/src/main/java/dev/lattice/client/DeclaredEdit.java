@@ -5,7 +5,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.OutlineCodec;
 
-/** An edit as it applied to version {@code screenSeq} and the earlier pending edits. See docs/protocol.md#declarations. */
+/** An edit as it applied to version {@code screenSeq} and the earlier pending edits. See docs/integrators/protocol.md#declarations. */
 record DeclaredEdit(Delta delta, long screenSeq, long seenSeq) {
     /** Leaves room for the other fields of a declaration or an original. */
     static final int MAX_OUTLINE_BYTES = Limits.MAX_ORIGINALS_BYTES / 2;

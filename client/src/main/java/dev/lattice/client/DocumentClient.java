@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's copy of one document: the client side of docs/protocol.md, without I/O. Call it only on its event loop.
+ * One client's copy of one document: the client side of docs/integrators/protocol.md, without I/O. Call it only on its event loop.
  *
  * <p>{@link GatewayConnector} keeps it connected, {@link StreamApplier} applies what it receives, and {@link
  * EditSender} decides when pending edits are sent.

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when pending edits are sent and sent again, by the sending policy in docs/protocol.md.
+ * Decides when pending edits are sent and sent again, by the sending policy in docs/integrators/protocol.md.
  *
  * <p>It is <em>stopped</em> without a connection and after a rejection, <em>waiting</em> until it may resend, and
  * otherwise <em>sending</em>. Only the end of a wait and a timeout raise {@code attempt}.

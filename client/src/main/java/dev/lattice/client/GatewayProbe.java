@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether one connection's slow edits are due to its gateway, as docs/protocol.md describes. It pings that
+ * Finds out whether one connection's slow edits are due to its gateway, as journal/comparing-gateways.md describes. It pings that
  * gateway, and asks for a second one only if the answer is missing, or later than distance and the gateway's load explain.
  * It then pings both at once. A slow owner, a slow client link or an overloaded cluster therefore moves nobody.
  */

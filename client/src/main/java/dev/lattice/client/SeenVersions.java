@@ -3,7 +3,7 @@ package dev.lattice.client;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/** Computes each edit's {@code seenSeq}, by the rules in docs/protocol.md#declarations. It errs towards earlier versions. */
+/** Computes each edit's {@code seenSeq}, by the rules in docs/integrators/protocol.md#declarations. It errs towards earlier versions. */
 final class SeenVersions {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
 

@@ -3,7 +3,7 @@ package dev.lattice.client;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 
-/** The range of the local copy that this client has inserted without moving elsewhere. See docs/protocol.md. */
+/** The range of the local copy that this client has inserted without moving elsewhere. See docs/integrators/protocol.md. */
 final class TypingRun {
     private static final int NO_SINGLE_INSERT = -1;
 

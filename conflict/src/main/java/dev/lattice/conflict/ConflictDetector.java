@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the conflicts of one document from its log, by the rule of docs/conflicts.md. It has no I/O, clock or thread of its own, and
+ * Finds the conflicts of one document from its log, by the rule of docs/lawyers/conflicts.md. It has no I/O, clock or thread of its own, and
  * one thread at a time may use it. No declaration makes it throw.
  *
  * <p>Its state is the disputes. The {@link Window} of recent versions is a cache: it is replayed from an earlier version when a

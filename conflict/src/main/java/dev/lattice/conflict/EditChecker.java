@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Applies entries to a {@link Window} and its {@link Disputes}, by the rule of docs/conflicts.md. */
+/** Applies entries to a {@link Window} and its {@link Disputes}, by the rule of docs/lawyers/conflicts.md. */
 final class EditChecker {
     /** What an entry contributes, apart from its versions and touches. */
     enum Mode {

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
-/** The part of an SDK that sends, transforms, composes and declares edits, as docs/protocol.md describes it. */
+/** The part of an SDK that sends, transforms, composes and declares edits, as docs/integrators/protocol.md describes it. */
 final class SimulatedClient {
     private static final long REACTION_MILLIS = 1000;
 

@@ -1,6 +1,6 @@
 package dev.lattice.docx;
 
-/** The media type and the limits of DOCX files. See docs/docx.md. */
+/** The media type and the limits of DOCX files. See docs/lawyers/word-files.md. */
 public final class DocxFormat {
     public static final String MEDIA_TYPE = "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
 

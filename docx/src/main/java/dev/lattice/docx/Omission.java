@@ -2,7 +2,7 @@ package dev.lattice.docx;
 
 import java.util.Locale;
 
-/** What an import does not keep as the file has it, most serious first. The codes are stable; see docs/docx.md. */
+/** What an import does not keep as the file has it, most serious first. The codes are stable; see docs/lawyers/word-files.md. */
 public enum Omission {
     TRACKED_CHANGES("Tracked changes within equations are no suggestions, so check them."),
     TRACKED_FORMATS("Tracked changes of spacing, tables and sections show the new format."),

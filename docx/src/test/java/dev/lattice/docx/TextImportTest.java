@@ -183,7 +183,7 @@ class TextImportTest {
 
     @Test
     void manualListsEveryOmission() throws IOException {
-        String manual = Files.readString(Path.of("..", "docs", "docx.md"));
+        String manual = Files.readString(Path.of("..", "docs", "lawyers", "word-files.md"));
 
         assertThat(Omission.values()).allMatch(omission -> manual.contains("`" + omission.getCode() + "`"));
     }

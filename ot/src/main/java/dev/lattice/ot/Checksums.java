@@ -1,6 +1,6 @@
 package dev.lattice.ot;
 
-/** The arithmetic of the document checksum, a polynomial hash modulo 2^32. See docs/protocol.md. */
+/** The arithmetic of the document checksum, a polynomial hash modulo 2^32. See docs/integrators/protocol.md. */
 final class Checksums {
     static final int MULTIPLIER = 0x01000193;
 

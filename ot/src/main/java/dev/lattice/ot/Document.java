@@ -132,7 +132,7 @@ public final class Document implements ContentReader {
         return byteCount;
     }
 
-    /** Returns the checksum of docs/protocol.md. Only the nodes that changed since the last call are hashed. */
+    /** Returns the checksum of docs/integrators/protocol.md. Only the nodes that changed since the last call are hashed. */
     public int getChecksum() {
         return root.getChecksum();
     }

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attribute that makes a character a part of a suggestion. See docs/negotiation.md. The SDK's marks.ts implements the same.
+ * One attribute that makes a character a part of a suggestion. See docs/integrators/content.md. The SDK's marks.ts implements the same.
  *
  * @param changes by key, the formats that a mark of kind {@code FORMAT} has changed
  */

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the author of an edit saw, and where its text came from. See docs/protocol.md#declarations.
+ * What the author of an edit saw, and where its text came from. See docs/integrators/protocol.md#declarations.
  *
  * <p>The edit's <em>screen</em> is version {@code screenSeq}, followed by the earlier edits of its client that this version lacks.
  *

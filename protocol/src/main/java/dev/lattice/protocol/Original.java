@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Consecutive edits of one client, as they applied to version {@code baseSeq}. See docs/protocol.md#originals.
+ * Consecutive edits of one client, as they applied to version {@code baseSeq}. See docs/integrators/protocol.md#originals.
  *
  * @param clientId a client of the reporting user, or empty for the one that reports
  */

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The client rules of docs/protocol.md, on a live link that delays, reorders, duplicates and loses submissions. */
+/** The client rules of docs/integrators/protocol.md, on a live link that delays, reorders, duplicates and loses submissions. */
 final class ModelClient {
     private static final int WINDOW_SIZE = 8;
     private static final long RESEND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);

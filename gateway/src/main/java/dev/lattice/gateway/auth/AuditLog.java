@@ -9,7 +9,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes who has done what to which document, as one JSON object per line. See docs/backend.md. Thread-safe. */
+/** Writes who has done what to which document, as one JSON object per line. See docs/integrators/backend.md. Thread-safe. */
 public final class AuditLog {
     public static final String LOGGER_NAME = "dev.lattice.audit";
 

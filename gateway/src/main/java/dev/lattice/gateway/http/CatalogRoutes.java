@@ -7,7 +7,7 @@ import dev.lattice.protocol.link.DocumentSummary;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Listing documents, and the change feed. See docs/backend.md. */
+/** Listing documents, and the change feed. See docs/integrators/backend.md. */
 final class CatalogRoutes {
     private static final int DEFAULT_DOCUMENT_COUNT = 100;
     private static final int MAX_PAGE_SIZE = 1_000;

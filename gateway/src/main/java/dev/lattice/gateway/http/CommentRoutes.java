@@ -21,7 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
-/** Listing and changing a document's comments. See docs/negotiation.md. */
+/** Listing and changing a document's comments. See docs/lawyers/negotiation.md. */
 final class CommentRoutes {
     /** Holds the longest text with every character escaped. */
     private static final int MAX_BODY_BYTES = 256 << 10;

@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Listing, marking and dismissing a document's conflicts. See docs/conflicts.md. */
+/** Listing, marking and dismissing a document's conflicts. See docs/lawyers/conflicts.md. */
 final class ConflictRoutes {
     private static final int MAX_BODY_BYTES = 64 << 10;
 

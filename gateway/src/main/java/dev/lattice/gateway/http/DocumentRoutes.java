@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** Creating, reading and editing a document. See docs/http-api.md. */
+/** Creating, reading and editing a document. See docs/integrators/http-api.md. */
 final class DocumentRoutes {
     static final int MAX_CREATE_BODY_BYTES = 64 << 20;
     private static final int MAX_EDIT_BODY_BYTES = 32 << 20;

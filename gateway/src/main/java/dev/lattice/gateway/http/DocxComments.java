@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** Which threads an export has, and who may read those of an import. See docs/negotiation.md#comments-in-word. */
+/** Which threads an export has, and who may read those of an import. See docs/lawyers/negotiation.md#comments-in-word. */
 final class DocxComments {
     static final String PARAMETER = "comments";
 

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Imports DOCX files. See docs/docx.md. */
+/** Imports DOCX files. See docs/lawyers/word-files.md. */
 final class DocxRoutes {
     static final List<ApiRoute> ROUTES = List.of(new ApiRoute(
             "POST",

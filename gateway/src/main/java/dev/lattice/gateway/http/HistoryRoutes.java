@@ -23,7 +23,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Past versions: selecting, listing, naming, comparing and restoring them. See docs/history.md. */
+/** Past versions: selecting, listing, naming, comparing and restoring them. See docs/lawyers/history.md. */
 final class HistoryRoutes {
     static final int MAX_BODY_BYTES = 4 << 10;
     private static final int MAX_NAME_LENGTH = 200;

@@ -8,7 +8,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The legal hold of a document. See docs/backend.md. */
+/** The legal hold of a document. See docs/integrators/backend.md. */
 final class HoldRoutes {
     private static final String PATH = "/v1/documents/{id}/hold";
 

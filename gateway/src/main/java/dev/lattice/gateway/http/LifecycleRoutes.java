@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** What ends the drafting of a document: export, freeze and deletion. See docs/history.md. */
+/** What ends the drafting of a document: export, freeze and deletion. See docs/lawyers/history.md. */
 final class LifecycleRoutes {
     /** The page is made of users' text, so it gets no script and no origin even if it is opened from here. */
     private static final String EXPORT_SECURITY_POLICY =

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** The display names of the users whose IDs every viewer gets from the open conflicts and the freeze. See docs/history.md. */
+/** The display names of the users whose IDs every viewer gets from the open conflicts and the freeze. See docs/lawyers/history.md. */
 final class NameRoutes {
     static final List<ApiRoute> ROUTES =
             List.of(new ApiRoute("GET", "/v1/documents/{id}/names", Role.VIEWER, 0, NameRoutes::listNames));

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Compares a Word file with the version that was sent, and submits the differences as suggestions. See docs/negotiation.md. */
+/** Compares a Word file with the version that was sent, and submits the differences as suggestions. See docs/lawyers/negotiation.md. */
 final class ReturnedDraftRoutes {
     static final List<ApiRoute> ROUTES = List.of(new ApiRoute(
                     "POST",

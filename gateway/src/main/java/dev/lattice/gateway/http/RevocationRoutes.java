@@ -12,7 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Revoking a user's tokens, for one document or for all. See docs/security.md. */
+/** Revoking a user's tokens, for one document or for all. See docs/integrators/security.md. */
 final class RevocationRoutes {
     private static final int MAX_BODY_BYTES = 4 << 10;
 

@@ -36,7 +36,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Lists, accepts and rejects suggestions. See docs/negotiation.md. */
+/** Lists, accepts and rejects suggestions. See docs/lawyers/negotiation.md. */
 final class SuggestionRoutes {
     private static final String PATH = "/v1/documents/{id}/suggestions";
     private static final int MAX_BODY_BYTES = 4 << 20;

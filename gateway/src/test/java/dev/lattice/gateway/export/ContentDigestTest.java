@@ -10,7 +10,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import org.junit.jupiter.api.Test;
 
 class ContentDigestTest {
-    /** The expected hash comes from the Python recipe in docs/history.md. */
+    /** The expected hash comes from the Python recipe in docs/lawyers/history.md. */
     @Test
     void hashesDocumentedCanonicalForm() {
         Delta content = Delta.builder()

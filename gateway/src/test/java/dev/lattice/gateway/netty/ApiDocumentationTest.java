@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps docs/openapi.yaml and docs/http-api.md equal to the server. */
+/** Keeps docs/openapi.yaml and docs/integrators/http-api.md equal to the server. */
 class ApiDocumentationTest {
     private static final Path DOCS_DIRECTORY = Path.of("..", "docs");
 
@@ -101,7 +101,7 @@ class ApiDocumentationTest {
 
     @Test
     void manualListsEveryClientErrorCodeWithItsStatus() throws IOException {
-        String manual = Files.readString(DOCS_DIRECTORY.resolve("http-api.md"));
+        String manual = Files.readString(DOCS_DIRECTORY.resolve("integrators/http-api.md"));
 
         assertThat(Arrays.stream(ErrorCode.values()).filter(code -> code != ErrorCode.NOT_OWNER))
                 .allMatch(code -> manual.contains("| `%s` | %d | %s |"

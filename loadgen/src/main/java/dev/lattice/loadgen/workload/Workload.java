@@ -3,7 +3,7 @@ package dev.lattice.loadgen.workload;
 import java.util.List;
 
 /**
- * The load and the faults of one benchmark. See docs/benchmarks.md for the JSON form.
+ * The load and the faults of one benchmark. See docs/contributors/benchmarks.md for the JSON form.
  *
  * <p>Typing starts at second 0. The measured period follows the warm-up and lasts {@code durationSeconds}.
  *

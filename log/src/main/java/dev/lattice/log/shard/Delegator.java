@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets other sequencers witness an ownership's partial commits, so that an absent replica costs the coordinators one
- * write when it leaves and one when it returns. docs/safety.md has the argument.
+ * write when it leaves and one when it returns. docs/contributors/safety.md has the argument.
  *
  * <pre>
  * CLOSED        -> OPENING   a member is unavailable or keeps being late

@@ -7,7 +7,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
 
-/** What a client sends to a gateway. See docs/protocol.md. */
+/** What a client sends to a gateway. See docs/integrators/protocol.md. */
 public sealed interface ClientMessage extends TypedMessage {
     /** The WebSocket subprotocol of this version. */
     String SUBPROTOCOL = "lattice.v1";

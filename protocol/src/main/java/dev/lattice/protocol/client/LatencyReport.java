@@ -6,7 +6,7 @@ import dev.lattice.protocol.codec.MalformedDataException;
 
 /**
  * A client's timing of one acknowledged edit. One follows every edit, so unlike a {@link ClientMessage} it is decoded into a
- * reused instance. See docs/protocol.md.
+ * reused instance. See docs/integrators/protocol.md.
  */
 public final class LatencyReport {
     public static final int TYPE = 15;

@@ -9,7 +9,7 @@ import dev.lattice.protocol.codec.TypedMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a gateway sends to a client. See docs/protocol.md. */
+/** What a gateway sends to a client. See docs/integrators/protocol.md. */
 public sealed interface ServerMessage extends TypedMessage {
     /** Reads one message, or returns null for a type from a newer release. */
     static @Nullable ServerMessage readFrom(ByteReader reader) {

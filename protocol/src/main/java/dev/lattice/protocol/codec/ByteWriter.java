@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A growable buffer that writes the primitive types of docs/protocol.md. */
+/** A growable buffer that writes the primitive types of docs/integrators/protocol.md. */
 public final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
 

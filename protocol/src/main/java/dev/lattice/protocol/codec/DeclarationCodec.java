@@ -10,7 +10,7 @@ import dev.lattice.protocol.Declaration.Source;
 import java.util.List;
 import java.util.function.Function;
 
-/** The binary form of a {@link Declaration}. See docs/protocol.md#declarations. */
+/** The binary form of a {@link Declaration}. See docs/integrators/protocol.md#declarations. */
 public final class DeclarationCodec {
     public static final int MAX_LIST_SIZE = 65_536;
 

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The binary form of a delta. See docs/protocol.md.
+ * The binary form of a delta. See docs/integrators/protocol.md.
  *
  * <p>Reading throws only {@link InvalidDeltaException}, for malformed bytes too. It checks canonical form and the
  * attribute allowlist; {@link Document#apply} checks the rest.

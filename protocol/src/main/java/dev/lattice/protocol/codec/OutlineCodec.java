@@ -6,7 +6,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Schema;
 
-/** The binary form of a delta without the text and the attributes of its inserts. See docs/protocol.md#originals. */
+/** The binary form of a delta without the text and the attributes of its inserts. See docs/integrators/protocol.md#originals. */
 public final class OutlineCodec {
     private static final String PLACEHOLDER = "?";
 

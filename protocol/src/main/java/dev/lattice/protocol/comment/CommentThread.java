@@ -6,7 +6,7 @@ import dev.lattice.protocol.codec.Encodable;
 import java.util.List;
 
 /**
- * A comment and its replies, on the range {@code [start, end)} of one version. See docs/negotiation.md.
+ * A comment and its replies, on the range {@code [start, end)} of one version. See docs/lawyers/negotiation.md.
  *
  * @param id that of the first comment
  * @param side the only side that may read the thread, or {@link #SHARED}

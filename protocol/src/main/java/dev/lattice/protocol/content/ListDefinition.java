@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The value of the attribute {@code list}. See docs/content.md.
+ * The value of the attribute {@code list}. See docs/integrators/content.md.
  *
  * @param counterId lists with equal ones are counted together
  * @param instanceId tells equal definitions apart, each of which restarts once. It may be empty

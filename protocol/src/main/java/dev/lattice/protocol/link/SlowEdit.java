@@ -5,7 +5,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 
 /**
- * Where the time of one edit went, as a gateway saw it. docs/runbook.md defines the stages.
+ * Where the time of one edit went, as a gateway saw it. docs/operators/runbook.md defines the stages.
  *
  * @param timeMillis when it was acknowledged, by the gateway's wall clock
  * @param isReported whether its client reported it. Otherwise the client's two stages are unknown, and 0

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The range of one thread in version {@link #seq}. It depends only on the thread's origin and the log, so every owner computes the
- * same one, whatever other threads exist. The rules are under "Anchors" in docs/negotiation.md.
+ * same one, whatever other threads exist. The rules are under "Comments" in docs/integrators/protocol.md.
  */
 final class Anchor implements Encodable {
     /** Each key that deletes at an end of the range adds one. */

@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * How a document's latest entries move selections, by the rules under "Presence" in docs/protocol.md. A selection follows
+ * How a document's latest entries move selections, by the rules under "Presence" in docs/integrators/protocol.md. A selection follows
  * them only when it is read, or before they are discarded.
  */
 final class SelectionHistory {

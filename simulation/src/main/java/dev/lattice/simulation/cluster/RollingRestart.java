@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 
-/** Restarts hosts in turn, each once the cluster is healthy, as docs/runbook.md prescribes. */
+/** Restarts hosts in turn, each once the cluster is healthy, as docs/operators/runbook.md prescribes. */
 final class RollingRestart {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
