@@ -24,13 +24,14 @@ class ConfigurationDocumentationTest {
                 .map(OptionSpec::longestName)
                 .collect(Collectors.toSet());
 
-        Set<String> documentedOptions = Files.readAllLines(Path.of("..", "docs", "operators", "configuration.md")).stream()
-                .filter(line -> line.startsWith("| `--"))
-                .flatMap(line -> Pattern.compile("--[a-z-]+")
-                        .matcher(line.split("\\|", -1)[1])
-                        .results())
-                .map(MatchResult::group)
-                .collect(Collectors.toSet());
+        Set<String> documentedOptions =
+                Files.readAllLines(Path.of("..", "docs", "operators", "configuration.md")).stream()
+                        .filter(line -> line.startsWith("| `--"))
+                        .flatMap(line -> Pattern.compile("--[a-z-]+")
+                                .matcher(line.split("\\|", -1)[1])
+                                .results())
+                        .map(MatchResult::group)
+                        .collect(Collectors.toSet());
 
         assertThat(documentedOptions).containsExactlyInAnyOrderElementsOf(actualOptions);
     }
