@@ -73,6 +73,13 @@ Nothing was lost, and two sites carried the peak. In the median second, the hot 
 
 112,000 idle clients noticed the cut after 5.5 s, and reconnected within 5 s. A resume then took 1.8 s at the median, and up to 7.7 s. The return's handovers read 9 million entries from storage in 15 s.
 
-## Not run
+## Third cluster
 
-2 million contracts, an outage of 12 minutes, agents, a rolling restart, single faults and a restore. No layout can keep promise 5 on machines whose floor breaks it, so I did not search for the smallest.
+The questions, which one machine cannot answer for lack of disk, cores and a packet limit:
+
+1. Do nine sequencers store 2 million contracts, and restore them from an archive on S3 within 20 minutes? So far that is extrapolated from 200,000.
+2. With that store, does the release's batching keep the gateways below their packet limit, and the peak near the floor?
+3. Do the changes to reconnects, takeovers and two-site commits keep promise 4 when a site vanishes for 12 minutes?
+4. What do single faults, a rolling restart and agents cost at that peak?
+
+The first needs only the coordinators, the sequencers, an archiver, the archive's storage and two machines that import. Gateways and load machines are added for the others.
