@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Lattice
   version: "1"
-  description: Real-time collaborative documents. http-api.md explains the error codes and the limits.
+  description: Real-time collaborative documents. integrators/http-api.md explains retries and the error codes, and limits.md has the limits.
 servers:
   - url: http://127.0.0.1:8080
 security:
@@ -12,6 +12,7 @@ paths:
     get:
       operationId: listDocuments
       summary: Lists the documents in order of ID. Needs the claim docPrefix, or doc=*.
+      description: Omits deleted documents. During a failover, it may lack the writes of the last 5 s.
       x-required-role: viewer
       parameters:
         - $ref: "#/components/parameters/Prefix"
@@ -33,6 +34,7 @@ paths:
     get:
       operationId: readChanges
       summary: Reads the documents that have changed after a cursor. Needs the claim docPrefix, or doc=*.
+      description: While a shard has no owner, the others continue, and a page that would be empty gets 503 after 10 s. A cursor has at most 2,100 URL-safe characters.
       x-required-role: viewer
       parameters:
         - $ref: "#/components/parameters/Prefix"
@@ -77,7 +79,7 @@ paths:
                   required: [ops]
                   properties:
                     ops: { type: array, items: { type: object, required: [insert] } }
-                text: { type: string, description: Cleaned as a paste is. Gets a final newline if it has none. }
+                text: { type: string, description: "Line ends become newlines, and other control characters except tab are removed. Gets a final newline if it has none." }
           application/vnd.openxmlformats-officedocument.wordprocessingml.document:
             schema: { type: string, format: binary }
       responses:
@@ -155,7 +157,7 @@ paths:
     post:
       operationId: submitEdit
       summary: Saves an edit. A repeated request returns the original seq; another delta under its IDs gets client_seq_reused.
-      description: If two edits choose the same wording of a conflict at once, the server appends an entry that deletes the second copy.
+      description: If two edits choose the same wording of a conflict at once, an entry with the reserved clientId repair:SEQ deletes the second copy. Suggesting or resolving a change of an attribute with a text value needs the current seq, or the history permission.
       x-required-role: suggester
       parameters:
         - $ref: "#/components/parameters/IfMatch"
@@ -194,6 +196,7 @@ paths:
     get:
       operationId: readEdits
       summary: Reads a page of the log. Needs the history permission.
+      description: A page has at most 10,000 edits and about 1 MiB. Deltas are as transformed.
       x-required-role: viewer
       parameters:
         - { name: after, in: query, schema: { type: integer, format: int64, minimum: 0, default: 0 } }
@@ -552,7 +555,7 @@ paths:
     post:
       operationId: restoreVersion
       summary: Saves the edit that turns version baseSeq into version seq. Needs the history permission.
-      description: Fails with seq_mismatch if another restore, or text that this one inserts, was saved after baseSeq.
+      description: Fails with seq_mismatch if another restore was saved after baseSeq, and with edit_too_large if the versions differ too much. Its entry has the reserved clientId restore:SEQ:BASESEQ.
       x-required-role: editor
       parameters:
         - $ref: "#/components/parameters/IfMatch"
@@ -861,14 +864,14 @@ paths:
       - $ref: "#/components/parameters/DocumentId"
     get:
       operationId: openStream
-      summary: Opens a WebSocket with the subprotocol lattice.v1. The token is in its first message; see protocol.md.
+      summary: Opens a WebSocket with the subprotocol lattice.v1. The token is in its first message; see integrators/protocol.md.
       security: []
       responses:
         "101": { description: The connection is now a WebSocket. }
         default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: openHttpStream
-      summary: Opens an HTTP stream, which replaces a WebSocket; see protocol.md.
+      summary: Opens an HTTP stream, which replaces a WebSocket; see integrators/protocol.md.
       security: []
       responses:
         "200": { description: The frames of the stream., content: { application/octet-stream: {} } }
@@ -876,7 +879,7 @@ paths:
   /v1/stream-messages:
     post:
       operationId: sendStreamMessages
-      summary: Sends messages on an HTTP stream, whose key is the bearer token; see protocol.md.
+      summary: Sends messages on an HTTP stream, whose key is the bearer token; see integrators/protocol.md.
       security: []
       parameters:
         - { name: route, in: query, description: The ID of the stream's gateway., schema: { type: string } }
@@ -918,7 +921,7 @@ components:
     IfMatch:
       name: If-Match
       in: header
-      description: Fails the request with precondition_failed unless the document has this ETag.
+      description: Fails the request with precondition_failed unless the document has this ETag, checked atomically with a write. It also stands for generation.
       schema: { type: string }
     IfNoneMatch: { name: If-None-Match, in: header, schema: { type: string } }
     Prefix:
@@ -934,7 +937,7 @@ components:
     VersionTime:
       name: time
       in: query
-      description: Instead of seq, the version at this time, in Unix milliseconds or RFC 3339. Needs the history permission.
+      description: Instead of seq, the last version without an entry after this time, in Unix milliseconds or RFC 3339. Needs the history permission.
       schema: { type: string }
   requestBodies:
     CommentText:
@@ -974,11 +977,11 @@ components:
             required: [seq, sha256, user, time]
             properties:
               seq: { $ref: "#/components/schemas/Seq" }
-              sha256: { type: string, description: Of the export with format=json. }
+              sha256: { type: string, description: "Of the export with format=json, which is the content as canonical JSON (RFC 8785)." }
               user: { type: string }
               time: { type: integer, format: int64, description: Unix milliseconds. }
     Problem:
-      description: A 4xx changed no document. After a 5xx the outcome is unknown.
+      description: A 4xx changed no document. After a 5xx the outcome is unknown. A request may take 120 s, which each 3 kB extend by 1 s.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
@@ -1034,7 +1037,7 @@ components:
         frozen: { type: boolean }
     Omissions:
       type: array
-      description: What an import did not keep, most serious first. docx.md lists the codes.
+      description: What an import did not keep, most serious first. lawyers/word-files.md lists the codes.
       items:
         type: object
         required: [code, count, message]
@@ -1098,5 +1101,5 @@ components:
       properties:
         title: { type: string }
         status: { type: integer }
-        code: { type: string, description: Stable; listed in http-api.md. }
+        code: { type: string, description: Stable; listed in integrators/http-api.md. }
         detail: { type: string }

@@ -68,6 +68,17 @@ The longer idle interval broke promise 4, with a delivery of 11.4 s ([promise-ch
 
 I attached a profiler to two sequencers during a measured run. Its start made both so slow that they were evicted, and the run's p99 was 773 ms instead of about 150.
 
+## The values in 0.5.0
+
+A document's entries wait for the longer of two delays, counted from the first one. Both are nearly zero without load.
+
+| Delay | A gateway's writes to clients | The interval between an owner's commits |
+|---|---|---|
+| CPU budget: a leaky bucket, which reacts within tens of milliseconds | 60 µs per write, up to 32 ms | 2 ms per record, up to 12 ms |
+| *Queueing delay*: the time by which probes exceed their shortest round trip | Twice that, up to 64 ms | Once that, up to 24 ms |
+
+The gateway subtracts the time by which an entry's commit exceeded the fastest recent one, so its limits bound the sum of both waits. If commits exceed it by over 12 ms on average, that excess counts as distance. A document does not wait if under a tenth of its commits follow another within the delay, and waits an eighth longer if over nine tenths do. A gateway whose bucket is full also reads its sockets only every 4 ms. A room is flushed in groups of 256 readers, at intervals of 30 µs per reader up to 64 ms. Commits are at least 2 ms apart.
+
 ## A budget for CPU
 
 The queueing rule batches only once a queue has formed, and needs a second to notice one. In 0.2.0 a quarter of the peak had a p99 of 15 to 19 ms on 10.3 cores, and a room of 300 took twice the CPU of 0.1.0 for the same latency.

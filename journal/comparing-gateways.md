@@ -34,6 +34,19 @@ After a failure, both clients try the hosts with the fewest failures first. Mere
 
 A `hot-room` run of 300 typists had no resume in 25 s, although its cold start had a p99 of 179 ms and a maximum of 499 ms. The peak load was not run.
 
+## The clients' rules
+
+From feature level 2, a client whose oldest edit has waited 200 ms finds out whether its gateway is the cause. It stops as soon as an upload or a download is incomplete.
+
+1. It pings its gateway. The ping timeout is at first 100 ms plus the connection's round trip, of which 150 ms count. A `PONG` within it, or within four times its `queueingMillis` more, ends the comparison, because the servers judge loaded gateways themselves.
+   Step 2 follows a later `PONG`, or none in 600 ms more than the first timeout, plus the previous one's allowance, 3 s at most. If the client notices a timeout late, because it is busy itself, it should wait as long again.
+2. It connects to a second gateway, without sending `OPEN`. If an attempt fails and its own gateway has answered meanwhile, the comparison ends.
+3. It pings both at once, in rounds that start at least 250 ms apart. Its gateway loses a round by taking longer than 1.5 times the other's round trip plus 50 ms.
+4. After three lost rounds, or one if its gateway has not answered at all, it moves to the second gateway. Any other round ends the comparison, and sets the ping timeout to
+   twice that round trip. A faster answer in step 1 lowers it again, to its first value at least.
+
+Two random delays bound the load that slowly served clients add. Step 1 starts 1 to 1.5 s after the previous comparison at the earliest. For 10 to 15 s after a comparison that reached step 2, only a missing `PONG` leads there. That time doubles with each such comparison, three times at most.
+
 ## Distant clients under overload
 
 A quarter of the peak on three sites collapsed: once edits took over 200 ms, TLS handshakes took two cores. With clients at 80 ms, the ping timeout of 100 ms left a margin of 20, so nearly every typist opened a second connection at once, and again every second while pings took 750 ms.

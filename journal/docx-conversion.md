@@ -34,6 +34,19 @@ files from Google Docs were not available; strict files are tested only with gen
 | Refusal of 10 million paragraphs | 3.2 s |
 | 10 million unknown elements, the slowest file within the limits that was tried | 18 s |
 
+## Bounds in 0.5.0
+
+| What | Limit |
+|---|---|
+| File | 64 MiB and 10,000 ZIP entries, of which 1,000 are XML |
+| Parts that an import reads or an export writes, uncompressed | 64 MiB |
+| Image | 2.99 MB each, and about 5.5 MB in all, less the document's other formats. A further one is an omission |
+| Template | 16 MiB of XML, and 3 MB compressed, with the images of headers and footers |
+| Lines or cells of one table, or of all notes, in any export | 200,000 |
+| Nesting of elements, of fields and of styles; properties of a style | 200 |
+| Pattern of a label | 1,000 characters |
+| Memory of an import | 128 MiB, and at most one request's share, a ninth of the gateway's heap |
+
 ## Wrong guesses
 
 - **Every numbered paragraph counts.** An empty one that only holds a section break does not. One sample had all 120 labels off by one until the comparison with LibreOffice showed it.

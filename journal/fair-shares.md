@@ -122,6 +122,19 @@ The old code passed its second run, and its first ran on memory that the virtual
 
 `reconnect-storm` passed there with 1 GiB heaps (longest pause 2.4 s). At 0.3 of its scale on the shared machine it was invalid, with a generator lag of 210 ms, and a keystroke waited 13.4 s.
 
+## The shares in 0.5.0
+
+| Resource | Gateway | Sequencer | One user's share |
+|---|---|---|---|
+| Memory | 3/8 of the heap | A quarter of the heap, and at least 256 MiB | As much as remains free: half for one user, a third each for two. At most 8,192 requests |
+| Threads for large work | 4 that render, 1 that parses bodies over 1 MiB | 4 for contents, 3 for history and rebases, 4 for loads and edits that keystrokes wait for, 2 for the conflict checks of large or old edits | One of each kind. Users take turns, and a request that waits 2 s behind its own user's is refused |
+| Small reads in progress | 64 snapshots per event loop | 64 | 16 and 8, with the same timeout |
+| Edits that are larger than keystrokes, or format many runs | | The event loop | About a tenth of its time. Further edits use a thread for large work |
+
+On a gateway, a body or a response counts twice its size until it is converted. A snapshot or a large entry that several clients are receiving
+counts once. On a sequencer, a content counts four times its size while it is decoded, except when a creation of over 512 KiB is validated. No request counts as more than 30% of the memory, so that the
+largest document fits. With a heap of 1 GiB, one user can export or create one 48 MB document at a time on each gateway, or hold three snapshots of that size.
+
 ## What remains
 
 - A stored snapshot is one value, so writing or reading it allocates one array of up to 48 MB. An edit is one array of up to 16 MiB, which the owner's event loop copies.

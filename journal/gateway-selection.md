@@ -65,6 +65,41 @@ The returning sequencer's catch-up and the handovers to it are the other candida
 One gateway's clock stopped documents with `invalid_token` or `token_expired`. Asking a second gateway from the client would have left released clients and HTTP callers exposed, and a gateway that is behind would still accept expired tokens.
 A gateway now follows the median of its clock and the sequencers'. It stores their offsets against its monotonic clock, so a step of its own wall clock is corrected at once. The cost is that a majority of wrong sequencers now misleads every gateway.
 
+## The clients' rules
+
+A client keeps the first five URLs that equal one of its configured URLs apart from a query, which it appends to the stream's URL as a hint for a load balancer. Its ranking is these,
+and then its other configured URLs in random order, with hosts that it has not tried first. It tries each once before it repeats one. A single URL may be a load balancer, so it may be repeated at once.
+
+The **preferred gateway** is the first of the last route that the client followed, or else its random first choice. It follows a redirect at once, at most three in a row until its next delayed return, and none while it is away from the gateway of an earlier route.
+It returns 30 to 60 s after it had to leave, which refills a restarted gateway, and takes its current gateway's advice after three failed returns. That delay doubles, up to 32 times, each time that the preferred gateway loses a comparison again after such a return.
+
+### Attempts
+
+Attempts are staggered, as in RFC 8305. A return is a single attempt, whose failure changes nothing.
+
+| Event | The client |
+|---|---|
+| The newest attempt has taken twice as long as the last handshake: 250 ms to 1 s, 500 ms before the first, plus up to a quarter | Starts another, unless three are running |
+| A handshake completes | Sends `OPEN` on it, unless another awaits its `OPENED`, and starts no further attempt meanwhile |
+| `OPENED` | Closes its other connections |
+| It returns to the gateway that holds its upload | Waits 2 s before it starts another attempt |
+| An attempt fails | Sends `OPEN` on another that has completed its handshake, or starts one after a random backoff |
+| A handshake has taken 3 s, or 1.5 s if it started beside one with the full timeout | Gives it up. Both timeouts double after every three expiries, up to 24 and 12 s, because an overloaded gateway would otherwise complete only handshakes whose clients have left |
+
+A browser runs one WebSocket handshake per address at a time. While one to the same host has been pending for 200 ms, the SDK therefore opens an HTTP stream beside each new attempt.
+
+### Moves
+
+With `movesNow`, resume on another gateway, and close this connection once that one has sent `OPENED`. Entries may then arrive on both; skip those already applied.
+
+| The gateway is | It serves the old connection | It answers `OPEN` with `unavailable` |
+|---|---|---|
+| Stopping | For 3 s after its last request to move, or for 10 s if other clients have been able to leave | Always |
+| Cut off from the document's owner: for 3 s, also before the `OPEN`, or for 1 s if also from most sequencers and most shards. It moves nobody if it reaches a slow owner, or all sequencers and no owner | Without heartbeats, and closes it after 6 s | Always |
+| Much slower than the others | Indefinitely | Unless it is the client's last resort |
+
+`gatewayChoice` is 1 while the client has alternatives. It is 2, the last resort, once the client has no connection and has tried every gateway, in at least two attempts. With 0, the default, the third attempt of a `clientId` within about 15 s counts as the last resort.
+
 ## Wrong guesses
 
 - **"The winner of a comparison should become the preferred gateway,"** as before. With other cells in the list, the simulator found clients that stayed in a foreign cell for good. A comparison is now only a reason to leave, and the delay of the return grows instead.

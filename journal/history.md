@@ -62,6 +62,45 @@ returns. Removing either check makes `FreezeTest` fail; likewise `DeletionTest` 
 The hash is computed by the gateway on request and not stored: frozen content never changes. Its input is RFC 8785 JSON and not our binary
 encoding, so that a third party can verify it with a standard library. Freezing needs the admin role because nothing undoes it.
 
+## Costs and limits in 0.5.0
+
+The owner's work on a million edits, in milliseconds, as the median and the maximum of nine runs including the first:
+
+| Operation | Recorded typing, 419,000 characters | 300 users, each keystroke at a random position, 333,000 characters | 300 users who type and paste, 2,600,000 characters |
+|---|---|---|---|
+| Version by number | 3, 10 | 21, 78 | 218, 383 |
+| Version by time | 43, 62 | 156, 276 | 314, 492 |
+| List of versions | 80, 115 | 200, 266 | 132, 150 |
+| Restore: computing the edit | 236, 281 | 628, 864 | 635, 1,112 |
+| Redline, various ranges | 823, 1,805 | 5,364, 9,832 | 2,500, 3,194 |
+| Redline of all edits | 1,450, 3,198 | 9,786, 12,528 | 3,245, 5,114 |
+
+A redline of a real contract, in the same terms:
+
+| Changes | Y Combinator SAFE, 19,000 characters | Common Paper cloud agreement, 38,000 | ILPA partnership agreement, 236,000 |
+|---|---|---|---|
+| A word retyped per 500 characters | 7, 72 | 12, 102 | 31, 169 |
+| A copy pasted over all text, with every 20th word changed | 9, 19 | 12, 27 | 64, 100 |
+| The same, with all words shuffled | 8, 25 | 22, 34 | 145, 299 |
+
+These are from JDK 17 on a 32-core AMD EPYC that other work kept at a load average of 18 to 80. They exclude the conversion to JSON, and the gateway's read of
+version `from` for a redline with formatted passages. The recorded typing is Martin Kleppmann's trace of writing a paper (CC BY 4.0), repeated four times.
+
+```sh
+mvn -q -pl sequencer -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "sequencer/target/test-classes:sequencer/target/classes:$(cat sequencer/target/classpath)" \
+  dev.lattice.history.HistoryBenchmark "$(mktemp -d)" scattered    # or room, a gzipped trace, or a contract as FILE.txt
+```
+
+| Limit | Beyond it |
+|---|---|
+| 10 million comparisons for one replaced passage, which is about 3,000 differing words, and 40 million for a redline or a restore. A long passage is first divided at its equal lines and unique words | The passage is one deletion and one insertion |
+| Declared sources take a quarter of the redline's memory | The user who brought the text back is credited |
+| Without a declaration, an undo or a paste brings back one of the document's last 50,000 deletions, of 16 million characters and half of the redline's memory in all, by the same user. If the character before it has changed, an undo brings back one of that user's last 8 deletions, of two or more characters and within 65,536 changes | The user who brought the text back is credited |
+| Tracing the authors of a restored version that precedes `from` may take the redline's memory and three quarters of its computation | The restore is credited like any other edit |
+| 56 MiB in binary form | `document_too_large` |
+| About 10 s of computation, or 7.5% of the sequencer's heap, for a redline or a restore. Each separate change counts as several hundred bytes | `document_too_large`; choose closer versions |
+
 ## Getting deleted text off the disk
 
 A range deletion leaves the text in RocksDB's files, and the batches that are retained for catch-up hold a second copy. Dropping those batches at once

@@ -96,6 +96,28 @@ No healthy node was evicted in either run. Observers on 0.2.0 do not report stal
 - "If every node is slow, no sample counts" would always be right. With one sequencer of three delayed and another starved, the third's commits are slow too, and the starved one kept its shards. The rule now only prevents a first eviction.
 - An outage would count as one slow second. The 1.5 s before a node counts as silent were two, so one earlier pause of 300 ms and then an outage evicted a gateway. A slow sample now covers the whole time of its probe.
 
+## The rule in 0.5.0
+
+| Step | Rule | Class |
+|---|---|---|
+| Sample | Every 125 ms, the highest of: a probe's round trip; a sequencer's journal sync, and its round trip to a typical peer; 200 ms while TCP loses over one segment in 40. Once a second, also the median latency of the edits, from a gateway's submit to the owner's entry | `ProbedLink`, `CommitLatency` |
+| Time edits | One current edit of up to 1 KiB per active document and second. The probes count as one more document, so a single document evicts nobody | `EditTimer` |
+| Observe | A sample is *slow* from 100 ms and three times the median of the node's peers. An *outlier* has slow samples in three separate seconds of the last 12, where one stall counts once, and three times its peers' delay over that span. It stays one until 6 s have none. A sequencer that is silent for 1.5 s is one too. If every node is at 100 ms and none is degraded, no sample is slow | `OutlierDetector` |
+| Judge | A node is *degraded* when over half of its observers report it. An observer that is degraded or an outlier has no vote. While no gateway has such a majority, one report of a mean delay of 100 ms suffices for a gateway, so that clients leave a single slow link. While a gateway is degraded, such reports from a third of the other gateways suffice for a sequencer. A slow link between two sites thus takes the work from one of them | `HealthMonitor`, `DegradedNodes` |
+| Cap | A third of a role in each cell, or one while a healthy peer remains. A node on probation yields to any outlier, and one that is still slow to an outlier with twice its delay. A cell's only gateway has its peers in the other cells | `DegradedNodes` |
+| Cost | A node that becomes an outlier 2 to 8 s after a peer's eviction or loss counts as overloaded by it, and stays. A further eviction then needs twice that delay, which halves every 60 s, or a silent node | `EvictionCost` |
+| Return | After a probation without reports: 5 s, doubling up to 640 s. Two minutes of health reset the length, and a restart ends the probation | `DegradedNodes` |
+
+A cell's sequencers exchange probes with its gateways and with three gateways of other cells, so probes grow linearly with the cluster.
+Any other link carries a keepalive every 5 s, or every 400 ms while it is in use but quiet. Each sequencer tells all gateways which of its observed gateways are live, and each observer relays a
+cell's verdicts on all its links. Both send only changes.
+
+The other replicas claim a degraded sequencer's shards as if its leases had expired, which needs nothing from it. It remains a replica, and commits wait for the
+coordinators instead of it. A degraded gateway fails `/readyz`, and refuses new clients unless they find no other gateway.
+It asks clients of active documents to move at once, up to 200 a second per event loop, and all but 20 idle ones only during its second minute as degraded. A sequencer that is lost twice in close succession without a restart gets shards again only after 12 to 48 s.
+
+Coordinators time each other's reports by the same rule (`MemberMonitor`). One that a serving majority finds slow refuses clients, and resigns if it leads, at most every 30 s. It keeps its vote. So do both ends of one slow link.
+
 ## Not measured
 
 Separate machines, real noise of virtual machines, and an evenly overloaded cluster outside the simulator.

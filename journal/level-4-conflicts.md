@@ -39,6 +39,27 @@ A repair is now possible at level 4. Before, its declaration would have selected
 
 The simulator now requires equal IDs and ranges at every level. The two deleted tests are back, and two others no longer expect less at level 4.
 
+## The clients' rules
+
+At feature levels 3 and 4, an edit has no declaration. The owner needs a late one as its author saw it, so the client reports an **original**: a copy of its whole queue of pending
+edits, before a remote entry transforms it. An edit is *covered* once it is in an original. The client holds at most one original, and does this before it applies each entry:
+
+1. If it holds an original that is late, it reports it. An original is **late** if the first edit that it newly covered was made over 2 s ago, or before the last `OPENED`. 
+2. If the entry is remote, it holds no original, and a pending edit is not covered, it takes an original, and reports it at once if it is late. It takes none while 8 pending edits carry originals, or 64 if the entry is within 32 characters of an edit that is not covered.
+3. If the entry acknowledges the last edit of the original that it holds, it drops that original.
+
+Nothing is composed into a covered edit. To **report** an original, the client attaches it to its last pending edit if that was never sent, and otherwise to a new, empty edit, which counts as covered.
+It then travels with every transmission of that edit, is stored with it, and is logged with it exactly once. An empty edit is acknowledged like any other, and is not the user's to get back after `REJECTED`.
+
+- **Encoding.** The `delta` of `SUBMIT` holds the delta, then `originalsBytes` of concatenated originals, and then `declarationBytes` of a declaration. A size is 0 if `SUBMIT` ends before it. The joined bytes decide whether the edit is an
+  upload, and `totalBytes` counts them all. Level 5 accepts originals too.
+- **One original** is `baseSeq: varint` (the last entry applied when it was taken), `firstClientSeq: varint`, `edits: list`, each `continuation: bool` and `outline: bytes`, and `clientId: string`, which names another client of the same user, or is empty. An **outline** is an encoded
+  delta whose inserts have neither text nor attributes, and whose `length` counts UTF-16 code units. Adjacent inserts may stay separate. The owner takes the text from the log.
+- **Limit.** An edit carries at most 4 MiB of originals. A client omits the format changes of one over 2 MiB, whose wordings then lack them. It drops one that would still exceed the limit, and those whose edits it renumbers or loses to a rejection.
+- **Edits recovered from storage** resume under their own `clientId`, count as late, and keep the originals that they carried. A recovery adds no edit under that ID: it attaches to its last one, and names the ID in the original. If that edit was logged already, an empty edit of a new client carries the original.
+- **Provisional originals.** From level 4, each transmission of an edit may add a zero byte and then the originals that its later pending edits carry, up to 16 KiB, so that no freeze comes between an edit and its original.
+- **Verification.** The owner ignores an original that has no edits, or that does not fit the client's logged entries. If neither the connection's resume token nor the history permission covers `baseSeq`, its user gets no wording with deleted text.
+
 ## What no format can fix
 
 An owner of 0.4.0 erases the originals that it has checked, and follows only open conflicts of an upgraded owner. While it is the owner, text that was cut under the upgraded one is pasted unmarked. The next upgraded owner marks it, within 4,096 entries.

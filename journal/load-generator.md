@@ -80,6 +80,24 @@ their lag did not separate from the others'. The collector's log showed the caus
 The two changes in the last row were not separated. `/proc/net/snmp` was a wrong source for packets: it also counts the segments of the test network's
 tunnel, and showed 100,000 a second where the interface carried 51,000. `bench probe` reads interfaces instead.
 
+## Targets and measurements of the report
+
+- **A stalling node** must be evicted when its fault ends. The p99 alone would pass 250 ms of every 5 s, which delays under 1% of the deliveries by 200 ms.
+- **The dashboard's p99** must be within 20% of the generators' for each stall and lost zone, on a local cluster. The benchmark evaluates the first panel's query on the gateways' metrics, from the fault's
+  start until 2 s after its nodes are ready, and compares the higher of `busy` and `quiet` with the generators' keystroke-to-screen p99 in those seconds, divided alike.
+- **A run is invalid** if the generators' p99 lag exceeds `maxLagMillis`, an event loop is over 90% busy, a client was not open when typing
+  started, or a generator's result is missing.
+- **Server CPU** is sampled once a second for a local cluster. Memory samples need Linux.
+- **Memory** is the lowest sample in each third of a run; the benchmark forces no collection. "Heap" leaves out eden, and is close to the live heap if a third spans one of the
+  node's periodic collections. "Cache" is the part that the node attributes to active documents or cached log entries.
+
+| Target | Limit |
+|---|---|
+| CPU per entry, of the SDK and of the browser | In the last interval, under 1.25 times that of the first. With `--reference-sdk`, the SDK's mean is under the reference's |
+| Heap per client | Grows by less than 2 MiB from the end of the first interval to the end of the last |
+| Keystroke to paint, p99 in the first and the last interval | 100 ms up to 300,000 characters, and 200 ms above |
+| Work per entry: the SDK's executed functions and blocks, by V8's precise coverage | Under `sdk.maxWorkPerEntry` in every interval, and at most doubles. `--ignore-timing` does not waive it |
+
 ## Polling
 
 At a quarter of the peak, the gateways' loops took 1.2 cores in user mode and 4.5 in the kernel: 20 µs for each of 223,000 sends a second. On loopback, a send also wakes the receiving thread, which on a virtual machine

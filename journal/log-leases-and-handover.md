@@ -30,3 +30,11 @@ way, 10 ms resolution, one seed). It excludes ZooKeeper's real throughput and lo
   higher log on the other, whose older entries had expired. It timed out and, as preferred owner, won every later claim.
   The fetch started from the commit index although the claimant had the entries, so it now starts from the last
   position; and a claimant that would need a copy hands the shard to the source.
+
+## The values in 0.5.0
+
+- **Lease.** Replicas grant it, and the owner's heartbeat renews it, every 100 ms. A sequencer of another cell that shares no shard gets one every 500 ms. A claimant needs a pre-vote from a quorum before it raises the epoch. Shards without an edit for a minute are claimed last, 128 per 100 ms.
+- **Witnessed commits.** An entry commits once every replica has it, or a quorum has it and a witness has stored its position. A read is confirmed likewise.
+  The owner waits for a late replica that is not degraded for 25 ms, plus twice the round trip by which it is further than the quorum, and at most twice that. It then publishes to the coordinators, at most every 20 ms.
+- **Delegates.** From feature level 5, a replica that is unreachable, unverified or late ten times in a row costs one such write, for all shards of an owner. It names up to two other sequencers, which fsync the positions instead, one round trip after the entries.
+  They are chosen so that no zone holds both an in-sync replica and all delegates. Without such sequencers, as in a cluster of three, or while they are 150 ms late, the coordinators remain the witness.

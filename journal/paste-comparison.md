@@ -29,6 +29,25 @@ Firefox's writes only plain text, as a terminal does, so any plain text of sever
 
 The texts are matched from the end, so that in `Schedule 2 2` the label is the first two words.
 
+## Conversions in 0.5.0
+
+| Content | Result |
+|---|---|
+| Comments, tracked deletions, hidden text, images that the clipboard only links to | Omitted. A `<del>` is tracked if it has `cite` or `datetime`, or if the paste has an `<ins>` or comes from Word. Any other, as from Markdown, is struck text |
+| Tracked insertions, links other than `http:`, `https:` and `mailto:` | Ordinary text |
+| A note whose mark is not copied | Paragraphs after the one in which the paste ends |
+| A table of one column, of more than 63, or nested more than 8 deep | Paragraphs |
+| A table that is pasted into a cell | A nested table |
+| Cross-references, unless their clause is in the paste or in this Lattice document | The text that they displayed |
+| Labels in notes, check boxes, and labels such as `第一条`, `א.` or `Schedule 1` | Ordinary text |
+| Labels that only a browser generates, such as `list-style-type: hebrew` | Clause numbers |
+| A web page's list in which the copy begins | Numbered from 1, or bullets from Firefox: the clipboard lacks the source's numbers |
+| Adjoining text that a page positions by coordinates, as flex items without a `gap`, or as a floated digit | Separated by spaces, except inline flex items and floated digits without a margin, padding or size |
+| A floated letter | Separated from a capitalized word or a number, and joined to other text. A consonant that starts a lowercase word has no notice |
+| Form fields | Their values. For check boxes, forms with other controls, adjacent fields of which one is empty, values that equal the text between two fields, and all fields in Firefox, the clipboard identifies only the initial ones. Firefox does not copy drop-down lists |
+| Formulas, private-use characters of other fonts | Their characters, without the layout or the font |
+| Clause numbers | Beside a clause they continue its numbering, and elsewhere they keep their labels. The notice gives the first five that changed, of the pasted and of the existing clauses |
+
 ## Measurements
 
 Eight contracts were copied from LibreOffice, and their clipboards replayed in Chromium. No word of their plain text was missing afterwards, labels aside. The agreement had 333 passages restored, and the others none.

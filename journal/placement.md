@@ -29,6 +29,18 @@ One seed.
 The wrong guess was that one margin is hysteresis. It is a threshold: balancing stops just under it, and noise then crosses it. With the last rule the busiest
 node ends below 1.2 times the mean load.
 
+## The limits in 0.5.0
+
+| Rule | Limit |
+|---|---|
+| Each shard has three replicas, in distinct zones where there are enough | A move adds the new replica before it drops the old one |
+| Repairs come before drains, and drains before balance | 64 copies at a time, 8 toward one node |
+| Moves toward a degraded node, or one that receives nothing for 15 s, are cancelled | For 30 s, doubling to 4 minutes, the latter gets only the repairs and drains that no other node can take |
+| Replica counts are even, as far as zones allow | Within 2, or 5% |
+| Ownership of quiet shards is spread by count | 8 handovers a second |
+| Shards above 100 edits/s are spread by load, once a node has 500 | A move must cut a quarter off that load; a shard moves once a minute at most |
+| Few moves while a sequencer is expected back | Until it is replaced, or has been up for 10 s, only to a node with under 60% of the source's load or shard count |
+
 ## On real processes
 
 Four sequencers with 256 small shards, on one shared machine, under a room of 300 typists and about 140 other keystrokes/s. Draining one node (192 replicas) took
