@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their measurements, what failed, and the choice. Figures are those of the
-time of writing; [docs/](../README.md#documentation) has the current ones. [bugs/](bugs/README.md) has one entry for each bug, and [changed-tests](changed-tests.md) the review of the tests that their fixes changed.
+time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/README.md) has one entry for each bug, and [changed-tests](changed-tests.md) the review of the tests that their fixes changed.
 
 ## Replicated log
 

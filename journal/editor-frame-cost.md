@@ -1,6 +1,6 @@
 # Keystroke to paint with 300 typists
 
-The first targets at 300,000 characters: a remote p99 under 200 ms and a local median under 50 ms. docs/lawyers/editor.md gives the method.
+The first targets at 300,000 characters: a remote p99 under 200 ms and a local median under 50 ms. docs/contributors/benchmarks.md gives the method.
 All runs shared a 32-core machine with other work, at load averages of 21 to 96, so small differences mean nothing.
 
 ## First result

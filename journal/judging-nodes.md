@@ -1,6 +1,6 @@
 # Judging nodes by their slow samples
 
-This replaces the detection in [degraded-nodes](degraded-nodes.md). How a degraded node loses its work is unchanged. docs/contributors/architecture.md has the rule.
+This replaces the detection in [degraded-nodes](degraded-nodes.md). How a degraded node loses its work is unchanged. [The rule](#the-rule-in-050) is below.
 
 ## Problem
 

@@ -70,7 +70,7 @@ Each row is one run of `8522f68`: a 15 s warm-up in which everyone starts typing
 | [1.76, on 111 cores](../bench/results/cluster/111-cores.txt): 9 sequencers, and 18 machines with two gateways each | 73 | 166 | **205** | | 15; 51 | **330** | 19.3 | 72,000 |
 | For comparison: 1.76, release 0.2.0 **without presence**, before the upgrade below | 32 | 74 | 80 | | 7.0; 26 | 236 | 24.7 | 48,000 |
 
-Every run on the reference cluster kept all five promises. **The run on 111 cores broke promise 5** with its warm-up. The median is 12 ms above that of 0.2.0, because [busy nodes batch](../docs/contributors/architecture.md#fan-out-and-resume) to save CPU and packets.
+Every run on the reference cluster kept all five promises. **The run on 111 cores broke promise 5** with its warm-up. The median is 12 ms above that of 0.2.0, because [busy nodes batch](batching-controller.md) to save CPU and packets.
 A cold open is of 350,000 characters. Packets are in and out together, on the median machine.
 
 ### Faults at peak load

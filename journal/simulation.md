@@ -3,7 +3,7 @@
 ## Problem
 
 Each module had a randomized test against fakes of its neighbors. Nothing ran log, sequencer, gateway, placement and client together under
-faults, and every check had been written by the author of the code that it checks. docs/guarantees.md describes the result.
+faults, and every check had been written by the author of the code that it checks. docs/contributors/testing.md describes the result.
 
 ## Choices
 

@@ -34,7 +34,7 @@ The gateways' [controller](batching-controller.md) cannot find this setting. It 
 | `admin init`, 960 shards | 8 s with the start of the nodes; 16 shards and 48 replicas on every sequencer | Nothing |
 | `admin status` | 7 s, 340 lines | Nothing |
 | Coordinators | The leader takes 0.4 to 0.5 cores, with or without load; 0.18 of it is placement. 38 MB of live heap. 80 requests timed out while all sequencers first started | Nothing |
-| Probes and heartbeats between all pairs | Idle, a sequencer receives about 5,000 packets/s and a gateway 1,000. With 40 gateways a sequencer receives 2,700. Under five times the peak it receives 10,600 | Since these runs, probes [stay mostly within a cell](../docs/contributors/architecture.md#degraded-nodes). The heartbeats, about 2,100 of those packets, still go to all sequencers |
+| Probes and heartbeats between all pairs | Idle, a sequencer receives about 5,000 packets/s and a gateway 1,000. With 40 gateways a sequencer receives 2,700. Under five times the peak it receives 10,600 | Since these runs, probes [stay mostly within a cell](judging-nodes.md#the-rule-in-050). The heartbeats, about 2,100 of those packets, still go to all sequencers |
 | The `witnesses` table | Every sequencer read all records when one stopped. A model gave 0.3 s for 300 sequencers and 11 s for 999. At 60 the leading coordinator went from 0.44 to 0.50 cores | Below |
 
 ### Reading the witnesses

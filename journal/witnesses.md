@@ -12,7 +12,7 @@ its `seq` reused. Only C, which is dead, had seen anything newer.
 | Never trust the marker | A crash with one replica down would stop the shard until that one returns. Later adopted as well: see [storage-4](bugs/storage-4.md) |
 | Wait for the coordinators before a commit without one replica | It puts them on the edit path. Later adopted as well |
 | Publish every position periodically, and watch the table | Writes in a healthy cluster, each read by every node, and a window of a whole period |
-| Reports on replication frames, published only when needed, and read on each new link (chosen) | See the window in docs/guarantees.md |
+| Reports on replication frames, published only when needed, and read on each new link (chosen) | See docs/limits.md |
 
 A healthy cluster publishes nothing. With a replica down, an owner publishes at once, and under load 10 times a second. A resumed process cannot know that it was resumed, but its connections are dead, so
 the check belongs in the link's handshake. The handshake waits for one read of the coordinators, or its timeout: editing must continue without them.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers were models. [Known issues](../../README.md#known-issues) lists those that are open.
+One file for each bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers were models. [Known issues](../../docs/known-issues.md) lists those that are open.
 
 | Bug | What showed |
 |---|---|

@@ -10,7 +10,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import org.junit.jupiter.api.Test;
 
 class ContentDigestTest {
-    /** The expected hash comes from the Python recipe in docs/lawyers/history.md. */
+    /** The expected hash comes from Python, for the canonical JSON of RFC 8785. */
     @Test
     void hashesDocumentedCanonicalForm() {
         Delta content = Delta.builder()
