@@ -462,7 +462,7 @@ paths:
       - $ref: "#/components/parameters/CommentId"
     post:
       operationId: shareThread
-      summary: Replaces the caller's private thread by a shared one with a new ID.
+      summary: Replaces the caller's private thread by a shared one with a new ID. An admin may share any of its side.
       x-required-role: commenter
       responses:
         "200": { $ref: "#/components/responses/Thread" }
