@@ -156,6 +156,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [simulation](simulation.md) | The deterministic cluster simulator, the defects that it found, and mutation tests of it |
 | [sequencer-test-strength](sequencer-test-strength.md) | Mutation tests of the sequencer's rules |
 | [code-review](code-review.md) | Defects in the adapters and resource limits that the simulator cannot reach |
+| [manual](manual.md) | Arranging the manual by reader, and where each kind of fact belongs |
 | [real-client-benchmarks](real-client-benchmarks.md) | The SDK and a browser in the benchmark, the closing call, and a text check for overlapping deletes |
 | [local-sites](local-sites.md) | Three sites on one machine: the relays, their accuracy, and a first lost site |
 | [promise-check](promise-check.md) | The independent black-box check of the promises, and its runs |
