@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,8 @@ final class DisputeStore {
                     passage.end(),
                     passage.lastSeq(),
                     listUsers(passage),
+                    passage.parties().stream()
+                            .collect(Collectors.toMap(party -> party.client().user(), Party::editSeq, Math::max)),
                     remainingBytes < 0 && stored == null ? List.of() : wordings));
         }
         return List.copyOf(result);

@@ -85,6 +85,45 @@ class MaskedResumeTest {
     }
 
     @Test
+    void getsNoLinkOfManyWithdrawnSuggestions() {
+        for (int index = 0; index < 300; index++) {
+            storeFormat(0, Attributes.of("format:s" + index, "bob\tlink\t\thttps://example.com/withdrawn"));
+            storeFormat(0, Attributes.of("format:s" + index, null));
+        }
+
+        List<Delta> received = readDeltas(resume(createToken(Role.EDITOR, false), false));
+
+        assertThat(received).hasSize(600);
+        assertThat(received.toString()).doesNotContain("withdrawn");
+    }
+
+    /** The first format in the log wins, so the reader's transformation needs the key. */
+    @ParameterizedTest
+    @CsvSource({"template, ''", "list, 'a|decimal,1,,'"})
+    void getsTheKeyButNotTheValueOfAReplacedAttribute(String key, String prefix) {
+        storeFormat(5, Attributes.of(key, prefix + "FIRST".repeat(20)));
+        Delta lastEdit = storeFormat(5, Attributes.of(key, prefix + "LAST".repeat(20)));
+
+        assertThat(readDeltas(resume(createToken(Role.EDITOR, false), false)))
+                .containsExactly(
+                        Delta.builder()
+                                .retain(5)
+                                .retain(1, Attributes.of(key, null))
+                                .build(),
+                        lastEdit);
+    }
+
+    @Test
+    void getsTheStructureOfADeletedLine() {
+        Attributes heading = Attributes.of("block", "h1");
+        storeEdit("bob", Delta.insertAt(0, "\n", heading.with("list", "a|decimal,1,,secret")));
+        storeEdit("bob", Delta.deleteAt(0, 1));
+
+        assertThat(readDeltas(resume(createToken(Role.EDITOR, false), false)))
+                .containsExactly(Delta.insertAt(0, "\n", heading), Delta.deleteAt(0, 1));
+    }
+
+    @Test
     void getsOnlyTheImagesAndListsThatRemain() {
         List<Delta> edits = new ArrayList<>();
         for (String value : List.of("KEPT", "DELETED")) {
@@ -146,7 +185,7 @@ class MaskedResumeTest {
         Delta content = received.stream().reduce(Delta.insertAt(0, "hello\n"), Delta::compose);
         assertThat(content).isEqualTo(edits.stream().reduce(Delta.insertAt(0, "hello\n"), Delta::compose));
         Set<String> expectedValues = collectValues(List.of(content));
-        expectedValues.addAll(List.of("*", "https://deleted.invalid/"));
+        expectedValues.add("*");
         assertThat(expectedValues).containsAll(collectValues(received));
     }
 
@@ -236,6 +275,12 @@ class MaskedResumeTest {
         long timeMillis = fixture.gatewayProcess.getWallClockMillis();
         fixture.store.append(DOCUMENT, new Entry(author, "client", 1, timeMillis, DeltaCodec.encode(delta)));
         fixture.runMillis(1_000);
+    }
+
+    private Delta storeFormat(int index, Attributes change) {
+        Delta edit = Delta.builder().retain(index).retain(1, change).build();
+        fixture.store.append(DOCUMENT, new Entry("bob", "client", 1, 1, DeltaCodec.encode(edit)));
+        return edit;
     }
 
     private String createToken(Role role, boolean history) {

@@ -7,6 +7,7 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.store.DocumentReader;
 import java.util.HashMap;
@@ -44,12 +45,16 @@ final class HistoryReplay {
 
     private final DocumentReader reader;
     private final Authors authors;
+    /** The first version whose later entries may be read. */
+    private final long firstSeq;
+
     private final CostMeter meter;
     private final Map<Long, RestoreClientId> restoresBySeq = new HashMap<>();
     private final TreeMap<Long, SavedVersion> versionsBySeq = new TreeMap<>();
     private WordEditors wordEditors;
 
-    HistoryReplay(DocumentReader reader, Authors authors, CostMeter meter) {
+    HistoryReplay(DocumentReader reader, Authors authors, long firstSeq, CostMeter meter) {
+        this.firstSeq = firstSeq;
         this.reader = reader;
         this.authors = authors;
         this.meter = meter;
@@ -57,11 +62,11 @@ final class HistoryReplay {
     }
 
     Attribution replayEdits(long fromSeq, long toSeq, Document earlier) {
-        DeclaredSources sources = scanEntries(fromSeq, toSeq, 1);
-        // The authors of a source version before fromSeq are in the entries since the creation.
+        DeclaredSources sources = scanEntries(fromSeq, toSeq, firstSeq);
+        // The authors of a source version before fromSeq are in the entries since firstSeq.
         Long lastEarlierSeq = versionsBySeq.lowerKey(fromSeq);
         if (lastEarlierSeq != null
-                && !meter.tryOptionalStep(EARLIER_COST_FRACTION, () -> replayFromCreation(lastEarlierSeq))) {
+                && !meter.tryOptionalStep(EARLIER_COST_FRACTION, () -> replayFromFirstVersion(lastEarlierSeq))) {
             // Closer versions would cost as much, so the restores of those versions count as ordinary edits.
             restoresBySeq.clear();
             versionsBySeq.clear();
@@ -73,10 +78,12 @@ final class HistoryReplay {
         return replayRange(fromSeq, toSeq, earlier, NO_AUTHOR, sources);
     }
 
-    private void replayFromCreation(long toSeq) {
-        DeclaredSources sources = scanEntries(1, toSeq, 1);
-        int creator = authors.registerUser(reader.readFirstEntry().header().user());
-        replayRange(1, toSeq, reader.readContent(1), creator, sources).releaseMemory();
+    private void replayFromFirstVersion(long toSeq) {
+        DeclaredSources sources = scanEntries(firstSeq, toSeq, firstSeq);
+        int writer = authors.registerUser(
+                firstSeq == 1 ? reader.readFirstEntry().header().user() : Author.HIDDEN_USER);
+        replayRange(firstSeq, toSeq, reader.readContent(firstSeq), writer, sources)
+                .releaseMemory();
     }
 
     /** Records the restores of versions from {@code minSourceSeq}, and returns the sources that the entries declare. */

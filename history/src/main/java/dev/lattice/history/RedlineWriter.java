@@ -39,8 +39,8 @@ public final class RedlineWriter {
     private int author = ChangeList.NO_AUTHOR;
     private Map<String, String> formatUsers = Map.of();
 
-    private RedlineWriter(VersionComparison comparison) {
-        Attribution attribution = comparison.attributeEdits(authors);
+    private RedlineWriter(VersionComparison comparison, long firstSeq) {
+        Attribution attribution = comparison.attributeEdits(authors, firstSeq);
         List<Span> spans = attribution.listCreditedSpans();
         meter = comparison.getMeter();
         // The lists of changes and authors are no larger than the spans from which they are made.
@@ -79,9 +79,12 @@ public final class RedlineWriter {
         finishPassage();
     }
 
-    /** Returns the encoded passages, or nothing if they exceed {@link Limits#MAX_CONTENT_BYTES}. */
-    public static Optional<ByteChunks> encodePassages(VersionComparison comparison) {
-        var writer = new RedlineWriter(comparison);
+    /**
+     * Returns the encoded passages, or nothing if they exceed {@link Limits#MAX_CONTENT_BYTES}. They do not depend on the entries through
+     * {@code firstSeq}, unless that is 1.
+     */
+    public static Optional<ByteChunks> encodePassages(VersionComparison comparison, long firstSeq) {
+        var writer = new RedlineWriter(comparison, firstSeq);
         return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
     }
 

@@ -98,7 +98,7 @@ public final class Timeline {
             return page;
         }
         Set<String> users = new HashSet<>();
-        reader.visitEntries(Math.min(request.firstSeq() - 1, headSeq), headSeq, (seq, entry) -> {
+        reader.visitEntries(Math.min(request.firstSeq(), headSeq), headSeq, (seq, entry) -> {
             users.add(entry.user());
             return true;
         });
@@ -120,7 +120,7 @@ public final class Timeline {
         if (pauseMillis > MAX_PAUSE_MILLIS) {
             sessionUsers.clear();
         }
-        boolean joinsSession = addUser(sessionUsers, entry.user());
+        boolean joinsSession = Author.isVisible(seq, request.firstSeq()) && addUser(sessionUsers, entry.user());
         boolean startsRun = seq == request.firstSeq() + 1
                 || joinsSession
                 || (pauseMillis > MAX_TURN_PAUSE_MILLIS && !entry.user().equals(previousUser))
@@ -131,7 +131,9 @@ public final class Timeline {
         if (seq > request.firstSeq() && (startsRun || isLargeDeletion(entry))) {
             finishRun(seq - 1);
         }
-        addUser(runUsers, entry.user());
+        if (Author.isVisible(seq, request.firstSeq())) {
+            addUser(runUsers, entry.user());
+        }
         previousTimeMillis = timeMillis;
         previousUser = entry.user();
         isAfterRestore = isRestore;

@@ -39,7 +39,8 @@ public final class VersionComparison {
         return ChangeTracker.composeEdits(reader, fromSeq, toSeq, meter);
     }
 
-    Attribution attributeEdits(Authors authors) {
-        return new HistoryReplay(reader, authors, meter).replayEdits(fromSeq, toSeq, earlier);
+    /** Reads no entry through {@code firstSeq}, unless that is 1. */
+    Attribution attributeEdits(Authors authors, long firstSeq) {
+        return new HistoryReplay(reader, authors, firstSeq, meter).replayEdits(fromSeq, toSeq, earlier);
     }
 }

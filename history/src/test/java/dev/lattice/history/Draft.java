@@ -130,7 +130,7 @@ final class Draft {
 
     List<Passage> readPassages(long fromSeq) {
         VersionComparison comparison = StoredHistory.compareVersions(history.createReader(), fromSeq, history.getSeq());
-        return Passage.decodeAll(RedlineWriter.encodePassages(comparison).orElseThrow());
+        return Passage.decodeAll(RedlineWriter.encodePassages(comparison, 1).orElseThrow());
     }
 
     String formatRedline() {

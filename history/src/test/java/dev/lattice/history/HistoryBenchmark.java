@@ -94,7 +94,7 @@ public final class HistoryBenchmark {
 
     private static void measureRedline(String name, DocumentReader reader, long fromSeq, long toSeq) {
         Function<Integer, Object> operation =
-                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, fromSeq, toSeq))
+                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, fromSeq, toSeq), 1)
                         .orElseThrow();
         measureOperation(name, operation);
         System.out.println("  inserted characters: "
@@ -109,11 +109,11 @@ public final class HistoryBenchmark {
                 "seq=" + headSeq + " length=" + reader.readContent(headSeq).getLength());
         measureOperation(
                 "redline, all edits",
-                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, 1, headSeq)));
+                run -> RedlineWriter.encodePassages(StoredHistory.compareVersions(reader, 1, headSeq), 1));
         measureOperation(
                 "redline, any start",
                 run -> RedlineWriter.encodePassages(
-                        StoredHistory.compareVersions(reader, 1 + 99_991L * run, headSeq - 9_973L * run)));
+                        StoredHistory.compareVersions(reader, 1 + 99_991L * run, headSeq - 9_973L * run), 1));
         measureOperation(
                 "restore, any start",
                 run -> RestoringEdit.createEdit(StoredHistory.compareVersions(reader, 1 + 99_991L * run, headSeq)));

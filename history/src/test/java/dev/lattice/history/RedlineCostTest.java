@@ -24,7 +24,7 @@ class RedlineCostTest {
     private static List<Passage> computeRedline(Draft draft, long fromSeq) {
         var meter = new CostMeter(new MemoryBudget(64 << 20).startJob("reader", 0), 10_000_000);
         var comparison = new VersionComparison(draft.history.createReader(), fromSeq, draft.history.getSeq(), meter);
-        return Passage.decodeAll(RedlineWriter.encodePassages(comparison).orElseThrow());
+        return Passage.decodeAll(RedlineWriter.encodePassages(comparison, 1).orElseThrow());
     }
 
     private static void assertExceedsLimit(Draft draft, String limitName) {

@@ -91,7 +91,7 @@ class VersionComparisonTest {
         var actualEarlierText = new StringBuilder();
         DeltaBuilder actualLater = Delta.builder();
         for (Passage passage :
-                Passage.decodeAll(RedlineWriter.encodePassages(comparison).orElseThrow())) {
+                Passage.decodeAll(RedlineWriter.encodePassages(comparison, 1).orElseThrow())) {
             String text = passage.content().getInsertedText();
             text.chars().forEach(unit -> {
                 switch (passage.type()) {

@@ -103,7 +103,7 @@ class ConflictPropertyTest {
                 assertThat(describeConflicts(fixture.listConflicts("").stream()))
                         .as("seq=%d", fixture.getSeq())
                         .isEqualTo(describeConflicts(
-                                reference.listConflicts().stream().map(conflict -> conflict.toConflict("", true))));
+                                reference.listConflicts().stream().map(conflict -> conflict.toConflict())));
             }
         }
     }

@@ -75,6 +75,11 @@ public record Grant(
         return history || role == Role.ADMIN ? ReadableVersions.ALL : ReadableVersions.NONE;
     }
 
+    /** Returns the version through which the authors of entries are hidden from this user, or 1 if none are. */
+    public long getFirstAttributedSeq() {
+        return Math.max(1, historyFrom);
+    }
+
     /** Returns whether the token permits reading every version. */
     public boolean canReadHistory() {
         return getHistoryVersions().contains(1);

@@ -59,7 +59,8 @@ final class ConflictRoutes {
         }
         // Other users' wordings hold deleted text.
         var request = new DocumentRequest.ListConflicts(
-                call.getGrant().canReadHistory() ? "" : call.getGrant().user());
+                call.getGrant().canReadHistory() ? "" : call.getGrant().user(),
+                call.getGrant().getFirstAttributedSeq());
         return call.requestOwner(request, DocumentResponse.Conflicts.class)
                 .thenCompose(list -> call.convert(
                         list.estimateBytes(),

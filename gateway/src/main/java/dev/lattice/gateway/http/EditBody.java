@@ -68,7 +68,7 @@ final class EditBody {
         String id = SuggestionRoutes.deriveSuggestionId(
                 new ByteWriter().writeString(clientId).writeVarint(clientSeq).toByteArray());
         var tracker = new SuggestionTracker(id, call.getGrant().user());
-        return HistoryRoutes.readVersion(call, baseSeq)
+        return HistoryRoutes.readBaseVersion(call, baseSeq)
                 .thenCompose(base ->
                         call.convert(base.chunks().size() + (long) Objects.requireNonNull(delta).length, () -> {
                             Document content = SuggestionRoutes.decodeDocument(base.chunks());

@@ -84,6 +84,19 @@ final class HistoryRoutes {
         return call.requestOwner(new DocumentRequest.ReadContent(seq), DocumentResponse.Content.class);
     }
 
+    /** Reads a version from which the gateway derives an edit. That edit could show what precedes the token's {@code historyFrom}. */
+    static CompletableFuture<DocumentResponse.Content> readBaseVersion(ApiCall call, long seq) {
+        if (seq >= call.getGrant().historyFrom()) {
+            return readVersion(call, seq);
+        }
+        return readVersion(call, 0).thenApply(current -> {
+            if (current.seq() != seq) {
+                call.getGrant().requireVersion(seq);
+            }
+            return current;
+        });
+    }
+
     private static ApiRoute createRoute(
             String method, String subpath, Role role, int maxBodyBytes, ApiRoute.Handler handler) {
         return new ApiRoute(method, "/v1/documents/{id}" + subpath, role, maxBodyBytes, call -> {
@@ -169,12 +182,14 @@ final class HistoryRoutes {
         long fromSeq =
                 call.findQueryNumber("from", 1).orElseThrow(() -> Json.createMalformed("Parameter from is missing"));
         call.getGrant().requireVersion(fromSeq);
+        long firstSeq = call.getGrant().getFirstAttributedSeq();
         long toSeq = call.findQueryNumber("to", 1).orElse(0);
         String format = call.findQueryParameter("format").orElse("json");
         if (!format.matches("json|docx")) {
             throw Json.createMalformed("Parameter format must be json or docx");
         }
-        return call.requestOwner(new DocumentRequest.ReadRedline(fromSeq, toSeq), DocumentResponse.Redline.class)
+        return call.requestOwner(
+                        new DocumentRequest.ReadRedline(fromSeq, toSeq, firstSeq), DocumentResponse.Redline.class)
                 .thenCompose(redline -> format.equals("docx")
                         ? exportRedline(call, fromSeq, redline)
                         : call.convertInPieces(

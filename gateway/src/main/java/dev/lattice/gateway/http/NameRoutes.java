@@ -22,7 +22,8 @@ final class NameRoutes {
     private NameRoutes() {}
 
     private static CompletableFuture<ApiResponse> listNames(ApiCall call) {
-        var request = new DocumentRequest.ListConflicts(call.getGrant().user());
+        var request = new DocumentRequest.ListConflicts(
+                call.getGrant().user(), call.getGrant().getFirstAttributedSeq());
         return call.requestOwner(request, DocumentResponse.Conflicts.class)
                 .thenCompose(list -> readFreezeUsers(call).thenCompose(freezeUsers -> {
                     Set<String> users = new HashSet<>(freezeUsers);

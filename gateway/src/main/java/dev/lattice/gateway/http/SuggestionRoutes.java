@@ -204,7 +204,7 @@ final class SuggestionRoutes {
                     .writeVarint(selection.seq)
                     .writeList(List.copyOf(selection.ids), ByteWriter::writeString)
                     .toByteArray();
-            return HistoryRoutes.readVersion(call, selection.seq)
+            return HistoryRoutes.readBaseVersion(call, selection.seq)
                     .thenCompose(version -> call.convert(
                             version.chunks().size(),
                             () -> createEdit(call, decision, selection, new ChunkedDelta(version.chunks()))))

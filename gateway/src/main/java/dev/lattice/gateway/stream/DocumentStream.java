@@ -9,6 +9,7 @@ import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     /** Keeps the tail for a client that reconnects. */
     private static final long UNUSED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final byte[] CONFLICT_LIST_REQUEST = new ServerMessage.ConflictsChanged(List.of()).toBytes();
     private static final long NONE = -1;
 
     private final StreamContext context;
@@ -177,7 +180,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         comments.announceComments(session);
         announceFreeze(session);
         if (hasHadConflicts) {
-            session.sendControl(new ServerMessage.ConflictsChanged(List.of()).toBytes());
+            session.sendControl(CONFLICT_LIST_REQUEST);
         }
     }
 
@@ -342,13 +345,23 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         hasHadConflicts = true;
         byte[] notice = new ServerMessage.ConflictsChanged(changed.users()).toBytes();
         byte[] marks = changed.changes() == null ? notice : new ServerMessage.Marks(changed.changes()).toBytes();
-        fanOuts.forEach(fanOut -> fanOut.sendControl(marks));
+        // The owner hides earlier authors in a list, so a session that may not get one of these users lists the
+        // conflicts.
+        Predicate<ClientSession> getsMarks = session ->
+                Author.isVisible(changed.oldestEditSeq(), session.getGrant().getFirstAttributedSeq());
+        if (listReaders().stream().map(StreamReader::getSession).allMatch(getsMarks)) {
+            fanOuts.forEach(fanOut -> fanOut.sendControl(marks));
+        } else {
+            fanOuts.forEach(
+                    fanOut -> fanOut.sendControl(session -> getsMarks.test(session) ? marks : CONFLICT_LIST_REQUEST));
+        }
         if (changed.changes() != null) {
             // These clients ignore MARKS.
             streamOpenSessions()
                     .filter(session -> !session.isEnabled(Feature.CONFLICT_CHECKS))
                     .toList()
-                    .forEach(session -> session.sendControl(notice));
+                    .forEach(session -> session.sendControl(
+                            session.getGrant().getFirstAttributedSeq() == 1 ? notice : CONFLICT_LIST_REQUEST));
         }
     }
 

@@ -10,6 +10,7 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Author;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,27 +22,41 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hides from one reader the text and the links that others added and removed before its token was issued, or before its {@code historyFrom}. Placeholders
- * keep every length, so the reader transforms its unsaved edits as the owner does, and the masked entries themselves
- * remove every placeholder. The caller passes the missed pages in order to {@link #scanPage} while {@link #isScanning},
- * and then again to {@link #maskPage}.
+ * Hides from one reader what others added and removed before its token was issued, or before its {@code historyFrom}. A masked entry has a
+ * character or an attribute's value only if the version after the last masked entry has it. Every length and every key of a retain stays,
+ * so the reader transforms its unsaved edits as the owner does, and the masked entries themselves remove every placeholder.
+ *
+ * <p>The caller passes the missed pages in order to {@link #scanPage} while {@link #isScanning}, and then again to {@link #maskPage}.
  */
 final class EntryMask {
-    private static final String LINK_KEY = "link";
-    private static final String MASKED_LINK = "https://deleted.invalid/";
-    /** The attributes of objects and newlines whose values are a user's content. */
-    private static final List<String> CONTENT_KEYS = List.of("image", "alt", "noteMark", "list");
+    /**
+     * The only attributes that are never masked. They hold no wording, and a client needs them to keep the formats of its unsaved
+     * lines while entries split and join those.
+     */
+    private static final Set<String> LINE_STRUCTURE_KEYS = Set.of(
+            "block",
+            "indent",
+            "align",
+            "cell",
+            "merged",
+            "removed",
+            "cellWidth",
+            "note",
+            "style",
+            "cellStyle",
+            "section");
 
     private static final char MASKED_CHARACTER = '*';
     /** Replaces a surrogate pair, so that no edit of the reader can split the original. */
     private static final int MASKED_CODE_POINT = 0x1F7B6;
 
-    /** A run of {@link #origins} and its node in {@link #visibleRanges}. */
-    private static final int BYTES_PER_RUN = 144;
+    /** No client may use it, so no reader takes a masked entry for its own. */
+    private static final String HIDDEN_CLIENT_ID = "";
 
     private static final int AUTHOR_SHIFT = 40;
 
     private final String user;
+    private final boolean hidesAuthors;
     private final long startMillis;
     private final long headSeq;
     private final TextOrigins origins = new TextOrigins();
@@ -50,15 +65,16 @@ final class EntryMask {
     /** The start and end of the origins that remain in version {@link #lastSeq}. */
     private final TreeMap<Long, Long> visibleRanges = new TreeMap<>();
 
-    private final Set<String> visibleLinks = new HashSet<>();
-    private final SuggestedLinks suggestedLinks = new SuggestedLinks();
+    /** The key and the value's digest of each attribute that the masked entries have set, and that version has. */
+    private final Set<Map.Entry<String, Object>> visibleValues = new HashSet<>();
+
     private long lastSeq;
-    private long linkBytes;
     private boolean scanning = true;
 
     /** Masks the entries through {@code headSeq} that precede {@code startMillis}. */
-    EntryMask(String user, long startMillis, long afterSeq, long headSeq) {
-        this.user = user;
+    private EntryMask(Grant grant, long startMillis, long afterSeq, long headSeq) {
+        user = grant.user();
+        hidesAuthors = grant.getFirstAttributedSeq() > 1;
         this.startMillis = startMillis;
         lastSeq = afterSeq;
         this.headSeq = headSeq;
@@ -70,7 +86,7 @@ final class EntryMask {
         long startMillis = isLimitedBySeq ? Long.MAX_VALUE : grant.getCoverageStartMillis(nowMillis);
         long lastMaskedSeq = isLimitedBySeq ? Math.min(headSeq, grant.historyFrom()) : headSeq;
         return afterSeq < lastMaskedSeq && startMillis != 0
-                ? new EntryMask(grant.user(), startMillis, afterSeq, lastMaskedSeq)
+                ? new EntryMask(grant, startMillis, afterSeq, lastMaskedSeq)
                 : null;
     }
 
@@ -84,7 +100,7 @@ final class EntryMask {
     }
 
     long estimateBytes() {
-        return (origins.getCreatedRunCount() + suggestedLinks.getCreatedRunCount()) * BYTES_PER_RUN + linkBytes;
+        return origins.estimateBytes();
     }
 
     /** {@code page} must follow {@link #getLastSeq}. */
@@ -118,20 +134,17 @@ final class EntryMask {
     }
 
     private void recordOrigins(long author, Delta delta) {
-        suggestedLinks.recordEdit(delta);
         int index = 0;
         for (Component component : delta.getComponents()) {
-            String link = findLink(component.attributes());
-            linkBytes += link == null ? 0 : 2L * link.length();
             if (component.isDelete()) {
                 origins.deleteRange(index, component.length());
                 continue;
             }
+            ValueDigests values = ValueDigests.fromAttributes(component.attributes());
             if (component.isInsert()) {
-                origins.insertRun(index, allocateOrigins(author, component.length()), component.length(), link);
-            } else if (!component.attributes().isEmpty()
-                    && component.attributes().toMap().containsKey(LINK_KEY)) {
-                origins.setLink(index, component.length(), link);
+                origins.insertRun(index, allocateOrigins(author, component.length()), component.length(), values);
+            } else if (!component.attributes().isEmpty()) {
+                origins.formatRange(index, component.length(), values);
             }
             index += component.length();
         }
@@ -140,12 +153,9 @@ final class EntryMask {
     private void finishScan() {
         scanning = false;
         nextOriginByAuthor.clear();
-        suggestedLinks.visitRemainingLinks(visibleLinks::add);
         origins.forEachRun(run -> {
             visibleRanges.put(run.origin, run.origin + run.length);
-            if (run.link != null) {
-                visibleLinks.add(run.link);
-            }
+            run.values.digestsByKey().forEach((key, digest) -> visibleValues.add(Map.entry(key, digest)));
         });
     }
 
@@ -161,76 +171,64 @@ final class EntryMask {
         long author = Entry.hashAuthor(encoded);
         DeltaBuilder masked = Delta.builder();
         for (Component component : DeltaCodec.decode(entry.delta()).getComponents()) {
-            Attributes attributes = suggestedLinks.maskMarks(
-                    maskLink(component.attributes()), link -> visibleLinks.contains(link) ? link : MASKED_LINK);
             if (component.isInsert()) {
-                long origin = allocateOrigins(author, component.length());
-                appendInsert(masked, maskText(component.text(), origin), origin, attributes);
+                appendInsert(masked, component, allocateOrigins(author, component.length()));
             } else if (component.isRetain()) {
-                masked.retain(component.length(), attributes);
+                masked.retain(component.length(), maskValues(component, visibleValues));
             } else {
                 masked.delete(component.length());
             }
         }
-        return entry.user().equals(user)
-                ? encoded
-                : entry.withDelta(DeltaCodec.encode(masked.build())).toBytes();
+        if (entry.user().equals(user)) {
+            return encoded;
+        }
+        byte[] delta = DeltaCodec.encode(masked.build());
+        return (hidesAuthors ? new Entry(Author.HIDDEN_USER, HIDDEN_CLIENT_ID, 0, 0, delta) : entry.withDelta(delta))
+                .toBytes();
     }
 
-    /** Omits the {@link #CONTENT_KEYS} of each character that does not remain. */
-    private void appendInsert(DeltaBuilder masked, String text, long origin, Attributes attributes) {
-        if (attributes.isEmpty() || CONTENT_KEYS.stream().noneMatch(attributes::hasValue)) {
-            masked.insert(text, attributes);
-            return;
-        }
-        Attributes reduced = Attributes.NONE;
-        for (var entry : attributes.toMap().entrySet()) {
-            reduced = CONTENT_KEYS.contains(entry.getKey()) ? reduced : reduced.with(entry.getKey(), entry.getValue());
-        }
-        for (int index = 0; index < text.length(); index++) {
-            Map.Entry<Long, Long> range = visibleRanges.floorEntry(origin + index);
-            boolean isVisible = range != null && range.getValue() > origin + index;
-            masked.insert(text.substring(index, index + 1), isVisible ? attributes : reduced);
-        }
-    }
-
-    private String maskText(String text, long origin) {
-        var masked = new StringBuilder(text.length());
-        while (masked.length() < text.length()) {
-            int start = masked.length();
+    /** A placeholder has no attributes but {@link #LINE_STRUCTURE_KEYS}. */
+    private void appendInsert(DeltaBuilder masked, Component insert, long origin) {
+        String text = insert.text();
+        Attributes attributes = maskValues(insert, visibleValues);
+        for (int start = 0, end; start < text.length(); start = end) {
             Map.Entry<Long, Long> range = visibleRanges.floorEntry(origin + start);
             if (range != null && range.getValue() > origin + start) {
-                masked.append(text, start, (int) Math.min(text.length(), range.getValue() - origin));
+                end = (int) Math.min(text.length(), range.getValue() - origin);
+                masked.insert(text.substring(start, end), attributes);
             } else {
                 Long nextOrigin = visibleRanges.higherKey(origin + start);
-                appendPlaceholders(
-                        masked,
-                        text,
-                        nextOrigin == null ? text.length() : (int) Math.min(text.length(), nextOrigin - origin));
+                end = nextOrigin == null ? text.length() : (int) Math.min(text.length(), nextOrigin - origin);
+                masked.insert(createPlaceholders(text, start, end), maskValues(insert, Set.of()));
             }
         }
-        return masked.toString();
     }
 
-    /** Newlines stay, because only they may have line attributes. */
-    private static void appendPlaceholders(StringBuilder masked, String text, int end) {
-        while (masked.length() < end) {
-            char unit = text.charAt(masked.length());
+    /** An insert omits each value that {@code permittedValues} lacks, and a retain has null for it. */
+    private static Attributes maskValues(Component component, Set<Map.Entry<String, Object>> permittedValues) {
+        Attributes[] masked = {component.attributes()};
+        component.attributes().forEach((key, value) -> {
+            if (value != null
+                    && !LINE_STRUCTURE_KEYS.contains(key)
+                    && !permittedValues.contains(Map.entry(key, ValueDigests.computeDigest(value)))) {
+                masked[0] = component.isInsert() ? masked[0].without(key) : masked[0].with(key, null);
+            }
+        });
+        return masked[0];
+    }
+
+    /** Newlines stay, because only they may get line attributes. */
+    private static String createPlaceholders(String text, int start, int end) {
+        var masked = new StringBuilder(end - start);
+        while (start + masked.length() < end) {
+            char unit = text.charAt(start + masked.length());
             if (Character.isHighSurrogate(unit)) {
                 masked.appendCodePoint(MASKED_CODE_POINT);
             } else {
                 masked.append(unit == '\n' ? unit : MASKED_CHARACTER);
             }
         }
-    }
-
-    private Attributes maskLink(Attributes attributes) {
-        String link = findLink(attributes);
-        return link == null || visibleLinks.contains(link) ? attributes : attributes.with(LINK_KEY, MASKED_LINK);
-    }
-
-    private static @Nullable String findLink(Attributes attributes) {
-        return attributes.isEmpty() ? null : (String) attributes.toMap().get(LINK_KEY);
+        return masked.toString();
     }
 
     private static ServerMessage.Edits readEdits(ByteReader message) {

@@ -5,6 +5,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Sends one document's entries to a group of its readers, as one message that they all share. A large room has several
@@ -98,6 +99,12 @@ final class FanOut {
         if (!flushScheduled || queuedControl.length > Limits.PART_BYTES) {
             sendQueuedControl();
         }
+    }
+
+    /** Sends each reader its own message at once, after any earlier one. */
+    void sendControl(Function<ClientSession, byte[]> selectMessage) {
+        sendQueuedControl();
+        readers.forEach(reader -> reader.getSession().sendControl(selectMessage.apply(reader.getSession())));
     }
 
     /** Returns whether the caller must schedule a {@link #flush} of the entries through the stream's head. */

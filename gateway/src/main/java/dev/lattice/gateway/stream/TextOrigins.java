@@ -1,35 +1,38 @@
 package dev.lattice.gateway.stream;
 
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Where each character of a document came from, without the text: a treap of runs in document order. */
+/** Where each character of a document came from, and which attributes edits gave it: a treap of runs in document order. */
 final class TextOrigins {
     /** The origin of the characters that precede the first edit. */
     static final long INITIAL_ORIGIN = Long.MIN_VALUE;
+
+    /** A run, and its node in the caller's map of the origins. */
+    private static final int BYTES_PER_RUN = 144;
+
+    private static final int MAX_UNCHARGED_KEY_COUNT = 64;
 
     /** Characters with consecutive origins. */
     static final class Run {
         final long origin;
         int length;
-        /** Null if the characters have no link, or still have that of the initial content. */
-        @Nullable
-        String link;
+        /** Lacks the attributes that the characters still have from the initial content. */
+        ValueDigests values;
 
         private final int priority;
         private int subtreeLength;
-        /** Whether {@link #link} has yet to be copied to the children. */
-        private boolean hasPendingLink;
+        /** The change that has yet to be applied to the children. */
+        private ValueDigests pendingChange = ValueDigests.NONE;
 
         private @Nullable Run left;
         private @Nullable Run right;
 
-        private Run(long origin, int length, @Nullable String link, int priority) {
+        private Run(long origin, int length, ValueDigests values, int priority) {
             this.origin = origin;
             this.length = length;
-            this.link = link;
+            this.values = values;
             this.priority = priority;
             subtreeLength = length;
         }
@@ -38,19 +41,21 @@ final class TextOrigins {
     private record Halves(@Nullable Run left, @Nullable Run right) {}
 
     private final SplittableRandom random = new SplittableRandom(0);
-    private long createdRunCount;
+    private long byteCount;
     /** The initial length is unknown, so the first run is longer than any document. */
-    private @Nullable Run root = createRun(INITIAL_ORIGIN, 1 << 30, null);
+    private @Nullable Run root = createRun(INITIAL_ORIGIN, 1 << 30, ValueDigests.NONE);
 
-    long getCreatedRunCount() {
-        return createdRunCount;
+    /** Includes the runs that have been deleted. */
+    long estimateBytes() {
+        return byteCount;
     }
 
-    void insertRun(int index, long origin, int length, @Nullable String link) {
+    void insertRun(int index, long origin, int length, ValueDigests values) {
         Halves halves = splitTree(root, index);
-        Run left = tryExtendLastRun(halves.left(), origin, length, link)
-                ? halves.left()
-                : joinTrees(halves.left(), createRun(origin, length, link));
+        Run left = halves.left();
+        if (!tryExtendLastRun(left, origin, length, values)) {
+            left = joinTrees(left, createRun(origin, length, values));
+        }
         root = joinTrees(left, halves.right());
     }
 
@@ -59,10 +64,10 @@ final class TextOrigins {
         root = joinTrees(halves.left(), splitTree(halves.right(), length).right());
     }
 
-    void setLink(int index, int length, @Nullable String link) {
+    void formatRange(int index, int length, ValueDigests change) {
         Halves outer = splitTree(root, index);
         Halves inner = splitTree(outer.right(), length);
-        assignLink(inner.left(), link);
+        applyChange(inner.left(), change);
         root = joinTrees(outer.left(), joinTrees(inner.left(), inner.right()));
     }
 
@@ -70,16 +75,16 @@ final class TextOrigins {
         visitRuns(root, action);
     }
 
-    private Run createRun(long origin, int length, @Nullable String link) {
-        createdRunCount++;
-        return new Run(origin, length, link, random.nextInt());
+    private Run createRun(long origin, int length, ValueDigests values) {
+        byteCount += BYTES_PER_RUN + (long) values.getKeyCount() * ValueDigests.BYTES_PER_KEY;
+        return new Run(origin, length, values, random.nextInt());
     }
 
     private Halves splitTree(@Nullable Run node, int index) {
         if (node == null) {
             return new Halves(null, null);
         }
-        propagateLink(node);
+        propagateChange(node);
         int offset = index - getLength(node.left);
         if (offset <= 0) {
             Halves halves = splitTree(node.left, index);
@@ -92,61 +97,71 @@ final class TextOrigins {
             node.right = halves.left();
             return new Halves(updateLength(node), halves.right());
         }
-        Run right = joinTrees(createRun(node.origin + offset, node.length - offset, node.link), node.right);
+        Run right = joinTrees(createRun(node.origin + offset, node.length - offset, node.values), node.right);
         node.length = offset;
         node.right = null;
         return new Halves(updateLength(node), right);
     }
 
-    private static @Nullable Run joinTrees(@Nullable Run left, @Nullable Run right) {
+    private @Nullable Run joinTrees(@Nullable Run left, @Nullable Run right) {
         if (left == null || right == null) {
             return left == null ? right : left;
         }
         if (left.priority > right.priority) {
-            propagateLink(left);
+            propagateChange(left);
             left.right = joinTrees(left.right, right);
             return updateLength(left);
         }
-        propagateLink(right);
+        propagateChange(right);
         right.left = joinTrees(left, right.left);
         return updateLength(right);
     }
 
-    private static boolean tryExtendLastRun(@Nullable Run node, long origin, int length, @Nullable String link) {
+    private boolean tryExtendLastRun(@Nullable Run node, long origin, int length, ValueDigests values) {
         if (node == null) {
             return false;
         }
-        propagateLink(node);
-        if (node.right == null && node.origin + node.length == origin && Objects.equals(node.link, link)) {
+        propagateChange(node);
+        if (node.right == null && node.origin + node.length == origin && node.values.equals(values)) {
             node.length += length;
-        } else if (!tryExtendLastRun(node.right, origin, length, link)) {
+        } else if (!tryExtendLastRun(node.right, origin, length, values)) {
             return false;
         }
         updateLength(node);
         return true;
     }
 
-    private static void visitRuns(@Nullable Run node, Consumer<Run> action) {
+    private void visitRuns(@Nullable Run node, Consumer<Run> action) {
         if (node != null) {
-            propagateLink(node);
+            propagateChange(node);
             visitRuns(node.left, action);
             action.accept(node);
             visitRuns(node.right, action);
         }
     }
 
-    private static void assignLink(@Nullable Run node, @Nullable String link) {
-        if (node != null) {
-            node.link = link;
-            node.hasPendingLink = true;
+    private void applyChange(@Nullable Run node, ValueDigests change) {
+        if (node == null) {
+            return;
         }
+        int oldKeyCount = node.values.getKeyCount() + node.pendingChange.getKeyCount();
+        node.values = node.values.compose(change, false);
+        if (node.left != null || node.right != null) {
+            node.pendingChange = node.pendingChange.compose(change, true);
+        }
+        byteCount += (long) (node.values.getKeyCount() + node.pendingChange.getKeyCount() - oldKeyCount)
+                * ValueDigests.BYTES_PER_KEY;
+        // Changes with ever new keys accumulate, and each composition copies them. This bounds that work.
+        byteCount += Math.max(0, node.pendingChange.getKeyCount() - MAX_UNCHARGED_KEY_COUNT);
     }
 
-    private static void propagateLink(Run node) {
-        if (node.hasPendingLink) {
-            node.hasPendingLink = false;
-            assignLink(node.left, node.link);
-            assignLink(node.right, node.link);
+    private void propagateChange(Run node) {
+        ValueDigests change = node.pendingChange;
+        if (change.getKeyCount() > 0) {
+            node.pendingChange = ValueDigests.NONE;
+            byteCount -= (long) change.getKeyCount() * ValueDigests.BYTES_PER_KEY;
+            applyChange(node.left, change);
+            applyChange(node.right, change);
         }
     }
 

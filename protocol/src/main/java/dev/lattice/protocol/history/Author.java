@@ -9,6 +9,14 @@ public record Author(String user, String name) implements Encodable {
     /** Keeps a page within one frame. */
     public static final int PAGE_SIZE = 250;
 
+    /** Stands for each author whom a token's {@code historyFrom} hides. */
+    public static final String HIDDEN_USER = "(hidden author)";
+
+    /** Returns whether a reader whose history starts with version {@code firstSeq} may know who wrote entry {@code seq}. */
+    public static boolean isVisible(long seq, long firstSeq) {
+        return firstSeq == 1 || seq > firstSeq;
+    }
+
     public static Author readFrom(ByteReader reader) {
         return new Author(reader.readString(), reader.readString());
     }

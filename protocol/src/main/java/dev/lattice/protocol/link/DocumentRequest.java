@@ -60,7 +60,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readVarint(), fields.readVarint32(), fields.readBoolean(), readFirstSeq(fields));
             case NameVersion.TYPE -> new NameVersion(fields.readVarint(), fields.readString());
             case ListAuthors.TYPE -> new ListAuthors(fields.readString(), readFirstSeq(fields));
-            case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
+            case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint(), readFirstSeq(fields));
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
             case Freeze.TYPE ->
                 new Freeze(
@@ -76,7 +76,7 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ResolveConflict.TYPE ->
                 new ResolveConflict(
                         fields.readVarint(), fields.readBoolean(), fields.hasRemaining() ? fields.readVarint() : 0);
-            case ListConflicts.TYPE -> new ListConflicts(fields.readString());
+            case ListConflicts.TYPE -> new ListConflicts(fields.readString(), readFirstSeq(fields));
             case Delete.TYPE ->
                 fields.hasRemaining() ? new Delete(fields.readString(), fields.readVarint()) : new Delete();
             case Revoke.TYPE ->
@@ -374,7 +374,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the authors after {@code afterUser}, which may be empty, of the entries from {@code firstSeq}. Answered by {@code Authors}. */
+    /** Lists the authors after {@code afterUser}, which may be empty, of the entries after {@code firstSeq}, or of all if that is 1. Answered by {@code Authors}. */
     record ListAuthors(String afterUser, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 25;
 
@@ -393,9 +393,13 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Compares two versions; {@code toSeq} 0 is the latest. Answered by {@code Redline}. */
-    record ReadRedline(long fromSeq, long toSeq) implements DocumentRequest {
+    /** Compares two versions without the entries through {@code firstSeq}, unless that is 1; {@code toSeq} 0 is the latest. Answered by {@code Redline}. */
+    record ReadRedline(long fromSeq, long toSeq, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 19;
+
+        public ReadRedline(long fromSeq, long toSeq) {
+            this(fromSeq, toSeq, 1);
+        }
 
         @Override
         public int getType() {
@@ -404,7 +408,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(fromSeq).writeVarint(toSeq);
+            writer.writeVarint(fromSeq).writeVarint(toSeq).writeVarint(firstSeq);
         }
     }
 
@@ -612,9 +616,16 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the open conflicts, with the wordings that {@code user} may read, or all if that is empty. Answered by {@code Conflicts}. */
-    record ListConflicts(String user) implements DocumentRequest {
+    /**
+     * Lists the open conflicts, with the wordings that {@code user} may read, or all if that is empty. They name no other author of the
+     * entries through {@code firstSeq}, unless that is 1. Answered by {@code Conflicts}.
+     */
+    record ListConflicts(String user, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 50;
+
+        public ListConflicts(String user) {
+            this(user, 1);
+        }
 
         @Override
         public int getType() {
@@ -623,7 +634,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(user);
+            writer.writeString(user).writeVarint(firstSeq);
         }
     }
 

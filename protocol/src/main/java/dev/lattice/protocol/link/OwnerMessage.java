@@ -85,7 +85,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                 new ConflictsChanged(
                         fields.readVarint32(),
                         fields.readList(ByteReader::readString),
-                        fields.hasRemaining() ? MarkChanges.readFrom(fields) : null);
+                        fields.hasRemaining() ? MarkChanges.readFrom(fields) : null,
+                        fields.hasRemaining() ? fields.readVarint() : 0);
             case CommentsChanged.TYPE ->
                 new CommentsChanged(fields.readVarint32(), fields.readString(), fields.readBytes());
             case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
@@ -453,12 +454,22 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** The conflicts of {@code users}, or of any user if that is empty, may differ from those that were last announced. {@code changes} is null if the gateway may have missed some. */
+    /**
+     * The conflicts of {@code users}, or of any user if that is empty, may differ from those that were last announced.
+     *
+     * @param changes null if the gateway may have missed some
+     * @param oldestEditSeq each user of a mark in {@code changes} took part in it with this entry or a later one. 0 if that is unknown
+     */
     record ConflictsChanged(
             int subscriptionId,
             List<String> users,
-            @Nullable MarkChanges changes) implements SubscriptionMessage {
+            @Nullable MarkChanges changes,
+            long oldestEditSeq) implements SubscriptionMessage {
         public static final int TYPE = 48;
+
+        public ConflictsChanged(int subscriptionId, List<String> users, @Nullable MarkChanges changes) {
+            this(subscriptionId, users, changes, 0);
+        }
 
         @Override
         public int getType() {
@@ -470,6 +481,7 @@ public sealed interface OwnerMessage extends TypedMessage {
             writer.writeVarint(subscriptionId).writeList(users, ByteWriter::writeString);
             if (changes != null) {
                 changes.writeTo(writer);
+                writer.writeVarint(oldestEditSeq);
             }
         }
     }

@@ -47,9 +47,13 @@ final class MarkAnnouncer {
         Set<String> users = new LinkedHashSet<>();
         changedIds.forEach(id -> users.addAll(announcedUsersById.getOrDefault(id, List.of())));
         List<MarkChanges.Mark> marks = new ArrayList<>();
+        long oldestEditSeq = Long.MAX_VALUE;
         for (OpenConflict conflict : conflicts) {
             if (changedIds.remove(conflict.id())) {
                 users.addAll(conflict.users());
+                for (long editSeq : conflict.editSeqsByUser().values()) {
+                    oldestEditSeq = Math.min(oldestEditSeq, editSeq);
+                }
                 marks.add(new MarkChanges.Mark(
                         Long.toString(conflict.id()),
                         conflict.start(),
@@ -63,12 +67,12 @@ final class MarkAnnouncer {
         changedIds.clear();
         announcedUsersById = conflicts.stream()
                 .collect(Collectors.toMap(OpenConflict::id, OpenConflict::users, (first, second) -> first));
-        document.announceConflicts(List.copyOf(users), new MarkChanges(seq, marks, removedIds));
+        document.announceConflicts(List.copyOf(users), new MarkChanges(seq, marks, removedIds), oldestEditSeq);
     }
 
     /** Tells the subscribers that changes may be missing. */
     void announceLoss() {
         changedIds.clear();
-        document.announceConflicts(List.of(), null);
+        document.announceConflicts(List.of(), null, 0);
     }
 }

@@ -176,7 +176,7 @@ final class MarkMirror {
                         .takeWhile(user -> conflict.wordings().stream()
                                 .allMatch(wording -> wording.readers().contains(user)))
                         .count();
-        List<Conflict.Wording> wordings = conflict.toConflict("", true).wordings();
+        List<Conflict.Wording> wordings = conflict.toConflict().wordings();
         return StoredMark.fromConflict(
                 new Conflict(id, conflict.seq(), conflict.start(), conflict.end(), conflict.users(), wordings),
                 readerCount);

@@ -93,8 +93,8 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         }
     }
 
-    /** Answers once the edits that are saved now are checked. An empty {@code user} stands for the history permission. */
-    void listConflicts(String user) {
+    /** Answers once the edits that are saved now are checked. */
+    void listConflicts(DocumentRequest.ListConflicts request) {
         if (context.conflictWorkers().isFreeOfConflicts(document)) {
             respond.accept(new DocumentResponse.Conflicts(document.getCommittedSeq(), List.of()));
             return;
@@ -106,7 +106,7 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
                     respond.accept(new DocumentResponse.Conflicts(
                             seq,
                             conflicts.stream()
-                                    .map(conflict -> conflict.toConflict(user, user.isEmpty()))
+                                    .map(conflict -> conflict.toConflict(request.user(), request.firstSeq()))
                                     .toList()));
                     return true;
                 },

@@ -59,11 +59,11 @@ record HistoryRequest(DocumentLog document, Responder respond) {
                 1, (reader, headSeq) -> new DocumentResponse.Authors(Timeline.listAuthors(reader, headSeq, request)));
     }
 
-    void readRedline(long fromSeq, long toSeq) {
+    void readRedline(DocumentRequest.ReadRedline request) {
         startComparison(
-                fromSeq,
-                toSeq,
-                (comparison, lastSeq) -> RedlineWriter.encodePassages(comparison)
+                request.fromSeq(),
+                request.toSeq(),
+                (comparison, lastSeq) -> RedlineWriter.encodePassages(comparison, request.firstSeq())
                         .<DocumentResponse>map(passages -> new DocumentResponse.Redline(lastSeq, passages))
                         .orElseGet(() -> Failures.createPermanent(
                                 ErrorCode.DOCUMENT_TOO_LARGE,

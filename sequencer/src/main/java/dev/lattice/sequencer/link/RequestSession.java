@@ -123,7 +123,7 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ListAuthors list) {
             startHistoryRead(documentId, respond, history -> history.listAuthors(list));
         } else if (request instanceof DocumentRequest.ReadRedline read) {
-            startHistoryRead(documentId, respond, history -> history.readRedline(read.fromSeq(), read.toSeq()));
+            startHistoryRead(documentId, respond, history -> history.readRedline(read));
         } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {
             startHistoryRead(documentId, respond, history -> history.readRestoringEdit(read.seq(), read.baseSeq()));
         } else if (request instanceof DocumentRequest.NameVersion name) {
@@ -146,8 +146,7 @@ public final class RequestSession implements LinkListener {
                     respond,
                     conflicts -> conflicts.dismissConflict(resolve.conflictId(), resolve.marksSeq()));
         } else if (request instanceof DocumentRequest.ListConflicts list) {
-            ConflictRequest.handleRequest(
-                    context, documentId, respond, conflicts -> conflicts.listConflicts(list.user()));
+            ConflictRequest.handleRequest(context, documentId, respond, conflicts -> conflicts.listConflicts(list));
         } else if (request instanceof DocumentRequest.ListComments list) {
             LifecycleRequest.handleRequest(
                     context,

@@ -66,10 +66,11 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
-    public void onConflictsChanged(List<String> users, @Nullable MarkChanges changes) {
+    public void onConflictsChanged(List<String> users, @Nullable MarkChanges changes, long oldestEditSeq) {
         for (Subscription subscription : subscriptions) {
             if (changes != null && !subscription.missedConflicts && subscription.session.isWritable()) {
-                subscription.session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, users, changes));
+                subscription.session.sendMessage(
+                        new OwnerMessage.ConflictsChanged(subscription.id, users, changes, oldestEditSeq));
             } else {
                 subscription.missedConflicts = true;
                 advanceSubscription(subscription);

@@ -46,7 +46,7 @@ public final class DocumentLog {
         default void onChecksum(int checksum) {}
 
         /** Conflicts of {@code users} have changed. Without {@code changes}, any conflict may have. */
-        default void onConflictsChanged(List<String> users, @Nullable MarkChanges changes) {}
+        default void onConflictsChanged(List<String> users, @Nullable MarkChanges changes, long oldestEditSeq) {}
 
         /** {@code threads} is an encoded list of the changed threads of {@code side}, or empty if any may have changed. */
         default void onCommentsChanged(String side, byte[] threads) {}
@@ -219,8 +219,8 @@ public final class DocumentLog {
         listeners.forEach(listener -> listener.onChecksum(checksum));
     }
 
-    public void announceConflicts(List<String> users, @Nullable MarkChanges changes) {
-        listeners.forEach(listener -> listener.onConflictsChanged(users, changes));
+    public void announceConflicts(List<String> users, @Nullable MarkChanges changes, long oldestEditSeq) {
+        listeners.forEach(listener -> listener.onConflictsChanged(users, changes, oldestEditSeq));
     }
 
     public void announceComments(String side, byte[] threads) {

@@ -1,0 +1,143 @@
+package dev.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.GatewayCore;
+import dev.lattice.gateway.GatewayEnvironment;
+import dev.lattice.gateway.GatewaySettings;
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.http.ApiRequest;
+import dev.lattice.gateway.http.ApiResponse;
+import dev.lattice.gateway.http.ConversionQueues;
+import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.gateway.stream.ClientConnection;
+import dev.lattice.gateway.stream.UploadStore;
+import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.simulation.cluster.Host;
+import dev.lattice.simulation.cluster.SimulatedCluster;
+import dev.lattice.testkit.SimulatedProcess;
+import dev.lattice.testkit.Simulation;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A gateway in a simulated cluster without faults, whose HTTP API and streams a test calls with any claims. */
+final class ScriptedGateway {
+    static final String DOCUMENT_ID = PipedCluster.DOCUMENT_ID;
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Simulation simulation;
+    private final SimulatedProcess process;
+    private final MemoryBudget budget = new MemoryBudget(96 << 20);
+    private final Map<String, Grant> grantsByToken = new HashMap<>();
+    private final GatewayCore core;
+    private final HttpApi api;
+
+    /** The gateway's end of a stream. */
+    static final class Connection implements ClientConnection {
+        final List<ServerMessage> messages = new ArrayList<>();
+
+        @Override
+        public void send(byte[] frame) {
+            for (var reader = new ByteReader(frame); reader.hasRemaining(); ) {
+                messages.add(Objects.requireNonNull(ServerMessage.readFrom(reader)));
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public boolean retransmitsPromptly() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    ScriptedGateway(long seed) {
+        var context = new ScheduleContext(seed);
+        simulation = context.getSimulation();
+        var cluster = new SimulatedCluster(context, ScheduleSettings.createSmallestSettings(FeatureLevel.HIGHEST));
+        cluster.start();
+        process = new SimulatedProcess(simulation, "scripted-gateway");
+        core = new GatewayCore(
+                new GatewayEnvironment(
+                        process,
+                        cluster.getNetwork().attachProcess(process),
+                        process.createExecutor(),
+                        new GatewayMetrics(context.getMetrics()),
+                        budget,
+                        new UploadStore(budget)),
+                new GatewaySettings(
+                        new GatewayIdentity("scripted-gateway"),
+                        cluster.getSequencers().stream().map(Host::getName).toList(),
+                        token -> Objects.requireNonNull(grantsByToken.get(token)),
+                        new byte[32],
+                        UserLimits.DEFAULT));
+        api = new HttpApi(core, new ConversionQueues.Permits().createQueues(process, process.createExecutor()));
+        process.execute(core::start);
+        assertThat(simulation.runUntil(() -> cluster.isHealthy() && core.isReady(), TIMEOUT))
+                .isTrue();
+    }
+
+    void runFor(Duration duration) {
+        simulation.runFor(duration);
+    }
+
+    Duration getElapsedTime() {
+        return Duration.ofNanos(simulation.getNanoTime());
+    }
+
+    /** {@code target} is a path with its query. */
+    ApiResponse sendRequest(Grant grant, String method, String target, String body) {
+        var uri = new QueryStringDecoder(target);
+        var request = new ApiRequest(method, uri.path(), uri.parameters(), "Bearer " + issueToken(grant));
+        byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+        List<ApiResponse> responses = new ArrayList<>();
+        var job = budget.startJob(grant.user(), bytes.length);
+        process.execute(() -> api.admitRequest(
+                request,
+                admission -> admission.execute(
+                        ByteChunks.wrap(bytes),
+                        () -> job,
+                        responses::add,
+                        refusal -> responses.add(ApiResponse.createProblem(refusal))),
+                refusal -> responses.add(ApiResponse.createProblem(refusal))));
+        assertThat(simulation.runUntil(() -> !responses.isEmpty(), TIMEOUT)).isTrue();
+        job.close();
+        return responses.get(0);
+    }
+
+    /** Opens the document if {@code generation} is 0, and otherwise resumes it from {@code seq}. */
+    Connection openStream(Grant grant, long generation, long seq, byte[] resumeToken) {
+        var connection = new Connection();
+        var open = new ClientMessage.Open(1, issueToken(grant), "tab", generation, seq, resumeToken, false);
+        process.execute(() -> core.acceptConnection(DOCUMENT_ID, connection).onMessage(new ByteReader(open.toBytes())));
+        runFor(Duration.ofSeconds(1));
+        return connection;
+    }
+
+    private String issueToken(Grant grant) {
+        String token = "token-" + grantsByToken.size();
+        grantsByToken.put(token, grant);
+        return token;
+    }
+}
