@@ -81,6 +81,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [overload](overload.md) | A saturated gateway that accepted nobody, rolling restarts, and slow readers in the kernel |
 | [overload-recovery](overload-recovery.md) | Recovery from overloads, evictions under bulk work, and repeats of unexplained runs |
 | [load-balancers](load-balancers.md) | nginx and HAProxy configurations that notice a paused gateway |
+| [history-from](history-from.md) | Masking by what the shared version has, hidden authors, and what stays visible |
 | [listing-and-change-feed](listing-and-change-feed.md) | Listing and a change feed without a stored index; cursors for 8,192 shards |
 | [holds-and-audit](holds-and-audit.md) | Legal holds, audit records and conditional writes |
 | [http-streams](http-streams.md) | A transport for proxies that block WebSockets |

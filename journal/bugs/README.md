@@ -193,6 +193,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [handover-ends-freeze-wait](handover-ends-freeze-wait.md) | a freeze sealed a collision after its owner's stop |
 | [heading-lost-with-its-newline](heading-lost-with-its-newline.md) | a new heading was lost, unmarked, under a concurrently pasted revision |
 | [highlight-splits-character](highlight-splits-character.md) | a key was refused with "That change was not made" |
+| [history-from-shows-values-and-authors](history-from-shows-values-and-authors.md) | a token with `historyFrom` got replaced attribute values and earlier authors |
 | [idempotency-key-hashes-spacing](idempotency-key-hashes-spacing.md) | a refused freeze succeeded under the same key with other JSON spacing |
 | [insert-in-struck-range](insert-in-struck-range.md) | a word typed in a concurrently struck range stays unstruck, with no mark |
 | [insert-lacks-concurrent-format](insert-lacks-concurrent-format.md) | an insert lacked the concurrent format of the text around it, unmarked |
