@@ -26,7 +26,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,8 +63,8 @@ public final class DocumentReader {
     private final DocumentKeys keys;
     private final List<LogRecord> overlay;
     private final Job job;
+    private final EntryScan entryScan;
     private int snapshotReadCount;
-    private long storedEntryCount;
 
     /** Creates a reader for the node's own work. */
     public DocumentReader(KeyValueReader store, int shard, String documentId, List<LogRecord> overlay) {
@@ -86,6 +85,7 @@ public final class DocumentReader {
         this.documentId = documentId;
         this.keys = new DocumentKeys(shard, documentId);
         this.overlay = overlay;
+        this.entryScan = new EntryScan(store, documentId, keys, overlay, job);
     }
 
     /** Returns whether a restore has begun to write the document, and the store may lack some of it. */
@@ -206,15 +206,12 @@ public final class DocumentReader {
     }
 
     private void visitEdits(long afterSeq, long lastSeq, boolean readsProvenance, EditVisitor visitor) {
-        visitStoredEntries(
-                new EntryCursor(
-                        afterSeq,
-                        readsProvenance,
-                        (seq, entry, provenance) -> visitor.visitEdit(
-                                seq,
-                                seq == 1 ? entry.withDelta(resolveContent(entry).joinChunks()) : entry,
-                                provenance)),
-                lastSeq);
+        entryScan.visitEntries(
+                afterSeq,
+                lastSeq,
+                readsProvenance,
+                (seq, entry, provenance) -> visitor.visitEdit(
+                        seq, seq == 1 ? entry.withDelta(resolveContent(entry).joinChunks()) : entry, provenance));
     }
 
     /** Returns the encoded size of version 1, without reading its parts. */
@@ -238,24 +235,8 @@ public final class DocumentReader {
 
     private Entry readStoredFirstEntry() {
         List<Entry> entries = new ArrayList<>(1);
-        visitStoredEntries(new EntryCursor(0, false, (seq, entry, provenance) -> entries.add(entry)), 1);
+        entryScan.visitEntries(0, 1, false, (seq, entry, provenance) -> entries.add(entry));
         return entries.get(0);
-    }
-
-    /** Like {@link #visitEntries}, but entry 1 may refer to its parts instead of containing them. */
-    private void visitStoredEntries(EntryCursor cursor, long lastSeq) {
-        visitChunkEntries(cursor, Math.min(lastSeq, findFirstOverlaySeq() - 1));
-        for (LogRecord record : overlay) {
-            if (record instanceof LogRecord.Numbered numbered && cursor.needsEntry(numbered.seq(), lastSeq)) {
-                cursor.visitEntry(decodeEntry(numbered), numbered.provenance());
-            }
-        }
-        // The store's snapshot is newer than the overlay, so readHead may return a seq beyond the overlay's last.
-        visitChunkEntries(cursor, lastSeq);
-        if (!cursor.stopped && cursor.visitedSeq < lastSeq) {
-            throw new MalformedDataException("Document %s lacks the entry with seq=%d, although lastSeq=%d"
-                    .formatted(documentId, cursor.visitedSeq + 1, lastSeq));
-        }
     }
 
     /** Like {@link #readStagedContent}, but holds no part, so that a complete upload is never refused for lack of memory. */
@@ -372,7 +353,7 @@ public final class DocumentReader {
     }
 
     public long getStoredEntryCount() {
-        return storedEntryCount;
+        return entryScan.getStoredEntryCount();
     }
 
     static Entry decodeEntry(LogRecord.Numbered record) {
@@ -410,19 +391,6 @@ public final class DocumentReader {
         return stored == null ? null : StoredFormat.openValue(stored).readDelimited();
     }
 
-    /** Visits the history from the chunk that holds the entry after {@code afterSeq}, until {@code visitor} returns false. */
-    private void scanChunks(long afterSeq, Predicate<KeyValueReader.KeyValue> visitor) {
-        byte[] startKey = keys.createHistoryKey(afterSeq + 1);
-        // Entry 1 usually fills its chunk. A point read uses the Bloom filters, whereas a scan reads a block of each
-        // level.
-        byte[] firstChunk = afterSeq == 0 ? store.get(startKey) : null;
-        if (firstChunk == null) {
-            store.scanRange(startKey, keys.createHistoryKey(Long.MAX_VALUE), visitor);
-        } else if (visitor.test(new KeyValueReader.KeyValue(startKey, firstChunk))) {
-            scanChunks(1, visitor);
-        }
-    }
-
     /** Returns the last snapshot through {@code maxSeq} that decodes. The entries can replace one that does not. */
     private @Nullable Snapshot<Document> findSnapshot(long maxSeq) {
         KeyValueReader.KeyValue stored = findStoredSnapshot(maxSeq);
@@ -453,57 +421,6 @@ public final class DocumentReader {
         } catch (MalformedDataException | InvalidDeltaException exception) {
             LOGGER.error("Skipping the unreadable snapshot of document={} at seq={}", documentId, seq, exception);
             return null;
-        }
-    }
-
-    private void visitChunkEntries(EntryCursor cursor, long lastStoredSeq) {
-        if (!cursor.stopped && cursor.visitedSeq < lastStoredSeq) {
-            scanChunks(cursor.visitedSeq, chunk -> {
-                HistoryChunk.Decoded decoded = HistoryChunk.decode(chunk.value());
-                List<Entry> entries = decoded.entries();
-                List<Provenance> provenances = cursor.readsProvenance ? decoded.readProvenances() : null;
-                storedEntryCount += entries.size();
-                long seq = DocumentKeys.parseSeq(chunk.key()) - entries.size();
-                for (int index = 0; index < entries.size(); index++) {
-                    if (cursor.needsEntry(++seq, lastStoredSeq)) {
-                        cursor.visitEntry(
-                                entries.get(index), provenances == null ? Provenance.NONE : provenances.get(index));
-                    }
-                }
-                return cursor.needsEntry(seq + 1, lastStoredSeq);
-            });
-        }
-    }
-
-    private long findFirstOverlaySeq() {
-        for (LogRecord record : overlay) {
-            if (record instanceof LogRecord.Numbered numbered) {
-                return numbered.seq();
-            }
-        }
-        return Long.MAX_VALUE;
-    }
-
-    /** Passes on consecutive entries only, so a gap ends the visit short of its last entry. */
-    private final class EntryCursor {
-        final boolean readsProvenance;
-        final EditVisitor visitor;
-        long visitedSeq;
-        boolean stopped;
-
-        EntryCursor(long afterSeq, boolean readsProvenance, EditVisitor visitor) {
-            this.readsProvenance = readsProvenance;
-            this.visitedSeq = afterSeq;
-            this.visitor = visitor;
-        }
-
-        boolean needsEntry(long seq, long lastSeq) {
-            return !stopped && seq == visitedSeq + 1 && seq <= lastSeq;
-        }
-
-        void visitEntry(Entry entry, Provenance provenance) {
-            job.requireActive();
-            stopped = !visitor.visitEdit(++visitedSeq, entry, provenance);
         }
     }
 }
