@@ -79,6 +79,52 @@ class CopyGapsTest {
         cluster.assertReplicasConverge();
     }
 
+    /** Node 0 is intact. It reaches the empty replica, which therefore sees every member, but not the damaged one. */
+    @Test
+    void memberCopiesNoGapWhileIntactMemberIsCutOffFromOwner() {
+        cluster.setPlan(0, nodes.get(1), nodes.subList(0, 3));
+        cluster.waitUntil("the handover", cluster::isSettled);
+        nodes.get(2).eraseDisk();
+        cluster.partitionNodes(nodes.get(0), nodes.get(1));
+        nodes.get(1).getDisk().corruptValue(getDamagedKey());
+        cluster.runFor(Duration.ofSeconds(2));
+
+        nodes.get(2).start();
+        cluster.startLoad(Duration.ofMillis(200));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getStore(2).hasLostKeys(START_KEY, END_KEY)).isFalse();
+        cluster.getNetwork().healPartitions();
+        cluster.assertReplicasConverge();
+    }
+
+    /** Node 0 has the damaged key in its log only, followed by an entry that node 1 has replaced. Node 2 is outdated. */
+    @Test
+    void restartedReplicaWithReplacedSuffixNeedsNoCopyFromDamagedOwner() {
+        nodes.get(2).kill();
+        commitAndCompactEntries();
+        cluster.commitEntries(0, 2);
+        cluster.isolateNode(nodes.get(0));
+        assertThat(nodes.get(0).getUser().tryAppend(0, 20)).isPresent();
+        cluster.runFor(Duration.ofMillis(20));
+        nodes.get(0).kill();
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(nodes.get(0).readStoredEntries(0))
+                .hasSizeLessThan(nodes.get(1).readStoredEntries(0).size());
+        values.clear();
+        getStore(1).scanRange(START_KEY, END_KEY, values::add);
+        Collections.rotate(values, 11);
+        damageReplicas(1);
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getRecord(0).owner()).isEqualTo(nodes.get(1).getNodeId());
+
+        nodes.get(0).start();
+
+        cluster.assertReplicasConverge();
+    }
+
     @Test
     void copyThatIsInterruptedAfterGapKeepsIt() {
         damageReplicas(0, 1, 2);

@@ -41,6 +41,7 @@ final class FollowerProgress extends Voter {
     private long verificationIndex;
     private boolean verified;
     private boolean appendRequired;
+    private boolean lacksCommittedEntries;
 
     FollowerProgress(ShardServices services, Replica replica, Peer peer, PeerRequest.Fence fence) {
         this.services = services;
@@ -93,6 +94,11 @@ final class FollowerProgress extends Voter {
                 && matchIndex >= replica.getTail().getBase().index();
     }
 
+    /** Returns whether the last probe on the current link has shown that the peer needs a catch-up or a copy. */
+    boolean lacksCommittedEntries() {
+        return lacksCommittedEntries && peer.isReachable();
+    }
+
     /** Probes the peer if that is due, and returns whether a later review is needed. */
     boolean review() {
         if (phase == Phase.WAITING && peer.isConnected()) {
@@ -113,6 +119,7 @@ final class FollowerProgress extends Voter {
 
     void handleLinkReset() {
         verified = false;
+        lacksCommittedEntries = false;
         matchIndex = 0;
         scheduleProbe(0);
     }
@@ -134,11 +141,11 @@ final class FollowerProgress extends Voter {
         verified = summary.state().isVerified();
         matchIndex = 0;
         sentRound = 0;
-        LogPosition shared =
-                tail.containsPrefix(summary.getPrefix(summary.last())) ? summary.last() : summary.committed();
+        LogPosition shared = findSharedPosition(summary);
+        lacksCommittedEntries = summary.state().needsCopy() || !tail.containsPosition(shared);
         if (reply.overloaded()) {
             scheduleProbe(services.context().settings().getRetryDelayNanos());
-        } else if (summary.state().needsCopy() || !tail.containsPosition(shared)) {
+        } else if (lacksCommittedEntries) {
             boolean diverged = !tail.containsPosition(shared)
                     && shared.index() >= tail.getBase().index();
             peer.sendRequest(new PeerRequest.CatchUp(replica.getShard(), epoch, diverged));
@@ -189,6 +196,15 @@ final class FollowerProgress extends Voter {
             sentRound = round;
             peer.queueRequest(new PeerRequest.Confirm(replica.getShard(), epoch, round));
         }
+    }
+
+    /** A restarted peer has forgotten its commit index, so it can hold the applied entries and a suffix that was replaced. */
+    private LogPosition findSharedPosition(ReplicaSummary summary) {
+        LogTail tail = replica.getTail();
+        if (tail.containsPrefix(summary.getPrefix(summary.last()))) {
+            return summary.last();
+        }
+        return summary.containsPrefix(tail.getPrefix(tail.getBase().index())) ? tail.getBase() : summary.committed();
     }
 
     private void scheduleProbe(long delayNanos) {

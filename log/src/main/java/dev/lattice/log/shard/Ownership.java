@@ -149,6 +149,12 @@ final class Ownership {
         return follower != null && follower.isCaughtUp() && follower.getPeer().isDegraded();
     }
 
+    /** Returns whether {@code nodeId} is known to lack entries that the owner has applied. */
+    boolean lacksCommittedEntries(String nodeId) {
+        FollowerProgress follower = findFollower(services.network().getPeer(nodeId));
+        return follower != null && follower.lacksCommittedEntries();
+    }
+
     /** Returns the replicas that could not take part in a commit now. In a new epoch, reachable ones get time to answer. */
     List<String> listLaggingMembers() {
         boolean isNewEpoch = services.context().isWithinLeaseTimeout(startNanos);

@@ -62,6 +62,11 @@ final class Shard {
         return owner != null && owner.ownership().isServing() ? owner.ownership() : null;
     }
 
+    /** Returns whether this node owns the shard, perhaps without serving it, and {@code nodeId} lacks its applied entries. */
+    boolean isFollowerOutdated(String nodeId) {
+        return owner != null && owner.ownership().lacksCommittedEntries(nodeId);
+    }
+
     boolean hasRole() {
         return takeover != null || owner != null;
     }

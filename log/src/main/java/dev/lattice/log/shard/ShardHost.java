@@ -79,13 +79,13 @@ public final class ShardHost {
                 storage,
                 directory,
                 network,
-                new Transfers(context, storage, network, this::getRecoveryEpoch, this::mayAcceptGaps),
+                new Transfers(context, storage, network, this::getRecoveryEpoch),
                 new LeaseTable(context, directory, network, shardCount),
                 new NodeHealth(context, storage),
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
                 listener);
         commitLatency = new CommitLatency(context.getLoop(), storage.getGroupCommit(), network);
-        transferServer = new TransferServer(context, storage, hello);
+        transferServer = new TransferServer(context, storage, hello, this::mayCopyGaps);
         scrubber = new StoreScrubber(context, storage, this::reportCorruption);
         repairs = new ReplicaRepairs(
                 context,
@@ -344,11 +344,19 @@ public final class ShardHost {
         return laggingShards;
     }
 
-    /** A replica with gaps would complete a quorum, which could leave an absent intact one behind its retained entries. */
-    private boolean mayAcceptGaps(int shard) {
+    /**
+     * Returns whether no third replica can be expected to repair this one, so that {@code receiverId} may copy its gaps. Two
+     * replicas with gaps are a quorum, and could leave the only intact one behind their retained entries. A receiver that is
+     * no replica completes no quorum, so it does not wait for an unreachable one.
+     */
+    private boolean mayCopyGaps(int shard, String receiverId) {
         List<String> replicas = services.directory().getRecord(shard).replicas();
-        return !replicas.contains(context.getNodeId())
-                || services.listPeers(replicas).stream().allMatch(Peer::isReachable);
+        return services.listPeers(replicas).stream()
+                .filter(peer -> peer.isReachable() || replicas.contains(receiverId))
+                .map(Peer::getNodeId)
+                .allMatch(nodeId -> nodeId.equals(receiverId)
+                        || repairs.isSourceDamaged(shard, nodeId)
+                        || shards.get(shard).isFollowerOutdated(nodeId));
     }
 
     private boolean isObsolete(Delegation delegation) {

@@ -41,6 +41,11 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
         return new LogPrefix(position, isKnown ? checksums.get((int) offset) : LogPrefix.UNKNOWN_CHECKSUM);
     }
 
+    /** Returns whether a checksum shows that the log has the entries of {@code prefix}. */
+    public boolean containsPrefix(LogPrefix prefix) {
+        return prefix.checksum() != LogPrefix.UNKNOWN_CHECKSUM && prefix.equals(getPrefix(prefix.position()));
+    }
+
     /** Returns whether the log is known to have other entries at the positions of {@code prefix}. */
     public boolean contradictsPrefix(LogPrefix prefix) {
         return prefix.differsFrom(getPrefix(prefix.position()).checksum()) || beginsEpochAfter(prefix.position());

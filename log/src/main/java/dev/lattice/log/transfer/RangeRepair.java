@@ -45,7 +45,9 @@ final class RangeRepair {
     private final String sourceId;
     private final byte[] endKey;
     private final BooleanSupplier isActive;
-    private final Runnable onSourceFailure;
+
+    /** Receives whether the source has answered with a gap, and not with a refusal or not at all. */
+    private final Consumer<Boolean> onSourceFailure;
 
     /** Receives whether every partition that the source can read was stored. */
     private final Consumer<Boolean> onFinished;
@@ -68,7 +70,7 @@ final class RangeRepair {
             String sourceId,
             KeyRange range,
             BooleanSupplier isActive,
-            Runnable onSourceFailure,
+            Consumer<Boolean> onSourceFailure,
             Consumer<Boolean> onFinished) {
         this.onSourceFailure = onSourceFailure;
         this.context = context;
@@ -95,7 +97,7 @@ final class RangeRepair {
     private void handleResponse(TransferResponse response) {
         if (!(response instanceof TransferResponse.RangePage read)
                 || !Arrays.equals(read.readEndKey(), read.nextKey())) {
-            onSourceFailure.run();
+            onSourceFailure.accept(response instanceof TransferResponse.RangePage);
         }
         if (!(response instanceof TransferResponse.RangePage page)
                 || (snapshotId != 0 && snapshotId != page.chunk().snapshotId())

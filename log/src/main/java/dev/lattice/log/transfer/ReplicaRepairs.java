@@ -13,8 +13,12 @@ import dev.lattice.runtime.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -49,6 +53,11 @@ public final class ReplicaRepairs {
     private final int[] passCounts;
     private final int[] readablePassCounts;
     private final BitSet unrepairableShards = new BitSet();
+
+    /** By shard, the sources that had a gap in the ranges of the last finished pass. */
+    private final Map<Integer, Set<String>> damagedSourceIds = new HashMap<>();
+
+    private Set<String> passDamagedIds = new HashSet<>();
     private boolean isRunning;
     private boolean isPassComplete;
     private boolean isClosed;
@@ -74,6 +83,7 @@ public final class ReplicaRepairs {
 
     public void handleTick() {
         long nowNanos = context.clock().getNanos();
+        damagedSourceIds.keySet().removeIf(shard -> !storage.getReplica(shard).isDamageTolerated());
         Replica dueReplica = null;
         long maxOverdueNanos = 0;
         for (Replica replica : storage.getReplicas()) {
@@ -116,6 +126,11 @@ public final class ReplicaRepairs {
                 .toList();
     }
 
+    /** Returns whether {@code nodeId} could not read a part of what this node's last pass over {@code shard} requested. */
+    public boolean isSourceDamaged(int shard, String nodeId) {
+        return damagedSourceIds.getOrDefault(shard, Set.of()).contains(nodeId);
+    }
+
     public void close() {
         isClosed = true;
     }
@@ -130,6 +145,7 @@ public final class ReplicaRepairs {
         long resetCount = replica.getResetCount();
         BooleanSupplier isActive = () -> !isClosed && replica.getResetCount() == resetCount;
         isRunning = true;
+        passDamagedIds = new HashSet<>();
         context.environment()
                 .readExecutor()
                 .submit(
@@ -215,7 +231,10 @@ public final class ReplicaRepairs {
                         source.nodeId(),
                         ranges.get(pairIndex % ranges.size()),
                         isActive,
-                        () -> {
+                        hasGap -> {
+                            if (hasGap) {
+                                passDamagedIds.add(source.nodeId());
+                            }
                             if (source.isMember()) {
                                 readablePassCounts[replica.getShard()] = 0;
                             }
@@ -229,6 +248,7 @@ public final class ReplicaRepairs {
 
     private void finishPass(int shard) {
         isRunning = false;
+        damagedSourceIds.put(shard, passDamagedIds);
         delayStartNanos[shard] = context.clock().getNanos();
         passCounts[shard]++;
     }

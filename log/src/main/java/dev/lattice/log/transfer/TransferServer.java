@@ -19,6 +19,7 @@ import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,12 +39,18 @@ public final class TransferServer {
     private final NodeContext context;
     private final NodeStorage storage;
     private final Hello localHello;
+
+    /** Takes a shard and the ID of a receiver. */
+    private final BiPredicate<Integer, String> mayCopyGaps;
+
     private final Map<SnapshotKey, CopySnapshot> snapshots = new LinkedHashMap<>();
     private final Map<String, Link> linksByNode = new LinkedHashMap<>();
     private final int[] snapshotCounts;
     private boolean closed;
 
-    public TransferServer(NodeContext context, NodeStorage storage, Hello localHello) {
+    public TransferServer(
+            NodeContext context, NodeStorage storage, Hello localHello, BiPredicate<Integer, String> mayCopyGaps) {
+        this.mayCopyGaps = mayCopyGaps;
         this.context = context;
         this.storage = storage;
         this.localHello = localHello;
@@ -117,7 +124,9 @@ public final class TransferServer {
         int shard = request.shard();
         Replica replica = storage.getReplica(shard);
         boolean hasGaps = replica.isDamageTolerated();
-        if (!replica.getState().isVerified() || replica.getState().needsCopy() || (hasGaps && !request.acceptsGaps())) {
+        if (!replica.getState().isVerified()
+                || replica.getState().needsCopy()
+                || (hasGaps && !(request.acceptsGaps() && mayCopyGaps.test(shard, receiverId)))) {
             respond.accept(new TransferResponse.Unavailable());
             return;
         }
