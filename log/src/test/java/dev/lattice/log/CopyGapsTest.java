@@ -108,7 +108,6 @@ class CopyGapsTest {
         assertThat(nodes.get(0).getUser().tryAppend(0, 20)).isPresent();
         cluster.runFor(Duration.ofMillis(20));
         nodes.get(0).kill();
-        cluster.getNetwork().healPartitions();
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(nodes.get(0).readStoredEntries(0))
                 .hasSizeLessThan(nodes.get(1).readStoredEntries(0).size());
@@ -116,12 +115,16 @@ class CopyGapsTest {
         getStore(1).scanRange(START_KEY, END_KEY, values::add);
         Collections.rotate(values, 11);
         damageReplicas(1);
+        cluster.getNetwork().healPartitions();
         nodes.get(2).start();
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(cluster.getRecord(0).owner()).isEqualTo(nodes.get(1).getNodeId());
 
         nodes.get(0).start();
+        cluster.runFor(Duration.ofSeconds(1));
 
+        assertThat(nodes.get(0).getLog().getCommitIndex(0))
+                .isEqualTo(nodes.get(1).getLog().getCommitIndex(0));
         cluster.assertReplicasConverge();
     }
 
