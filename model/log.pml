@@ -588,6 +588,17 @@ inline closeDelegation() {
   }
 }
 
+/* Follower.handleRelay: the in-sync follower `peer` passes on the position of entry `choice`, which it and the owner have. */
+inline relayPosition() {
+  d_step {
+    SELF.delegations != 0 && HAS(OWN_DELEGATION.inSync, peer) && HAS(OWN_DELEGATION.inSync, node) && ACCEPTS_OWNER(peer) &&
+    choice < entryCount && CONTAINS(SELF.log, choice) && CONTAINS(nodes[peer].log, choice) && DELEGATE_ACCEPTS &&
+    IS_AFTER(choice, delegate.position);
+    delegate.position = choice;
+    printf("node %d relays position %d\n", peer, choice)
+  }
+}
+
 /* The rejected design: the delegate stores a position while the in-sync set is still receiving its entry. */
 inline storePositionEarly() {
   d_step {
@@ -825,6 +836,7 @@ init {
              selectEntry();
              if
              :: replicateEntries()
+             :: relayPosition()
              :: else
              fi
           :: else

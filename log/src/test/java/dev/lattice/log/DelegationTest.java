@@ -97,6 +97,30 @@ class DelegationTest {
         assertThat(countPublications()).isEqualTo(publicationCount);
     }
 
+    /** Only the in-sync follower exposes a resumed owner, so the returned replica and the delegates cannot replace it. */
+    @Test
+    void readNeedsInSyncFollowerWhileDelegationIsOpen() {
+        removeReplica();
+        absent.start();
+        cluster.waitUntil(
+                "the return", () -> absent.isVerified() && absent.getLog().getCommitIndex(0) > 0);
+        cluster.getNetwork().impairHost(absent.getNodeId(), Duration.ofMillis(100), 0);
+        cluster.startLoad(Duration.ofMillis(5));
+        cluster.runFor(STEP);
+        cluster.stopLoad();
+        cluster.getNetwork().impairHost(absent.getNodeId(), Duration.ZERO, 0);
+        cluster.runFor(Duration.ofMillis(200));
+        assertThat(hasStoredDelegation()).isTrue();
+        follower.getProcess().pause();
+
+        var confirmations = new ArrayList<Boolean>();
+        owner.getUser().confirmEpoch(0, confirmations::add);
+        cluster.runFor(Duration.ofMillis(20));
+
+        assertThat(confirmations).isEmpty();
+        cluster.waitUntil("the confirmation after the delegation", () -> confirmations.contains(true));
+    }
+
     @Test
     void idleShardCommitsAndReadsWithoutCoordinators() {
         removeReplica();

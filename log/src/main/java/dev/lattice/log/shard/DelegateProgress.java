@@ -51,9 +51,13 @@ final class DelegateProgress extends Voter {
         if ((sentIndex < index || sentRound < round) && peer.isWritable()) {
             sentIndex = Math.max(sentIndex, index);
             sentRound = Math.max(sentRound, round);
-            peer.scheduleRequest(new PeerRequest.StoreCommit(
-                    delegation.shard(), delegation.epoch(), delegation.number(), incarnation, round, commit));
+            peer.scheduleRequest(createRequest(commit, round));
         }
+    }
+
+    PeerRequest.StoreCommit createRequest(LogPrefix commit, long round) {
+        return new PeerRequest.StoreCommit(
+                delegation.shard(), delegation.epoch(), delegation.number(), incarnation, round, commit);
     }
 
     void handleReply(PeerResponse.StoreCommitReply reply) {

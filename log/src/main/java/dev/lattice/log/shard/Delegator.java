@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class Delegator {
     /** A member for which the coordinators witness this many consecutive commits in quick succession is left out. */
     private static final int MAX_PUBLICATION_COUNT = 10;
+
+    /** A change of delegates costs a write to the coordinators, which witness the commits meanwhile. */
+    private static final long MIN_DELEGATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private enum Phase {
         CLOSED,
@@ -54,6 +58,11 @@ final class Delegator {
     private @Nullable Delegation delegation;
     private List<Voter> inSyncMembers = List.of();
     private List<DelegateProgress> delegates = List.of();
+
+    /** The other member of an in-sync set that consists of it and this node. */
+    private @Nullable FollowerProgress relayingFollower;
+
+    private long openingStartNanos;
     private LogPrefix sentCommit = LogPrefix.EMPTY;
     private long delegationCount;
     private @Nullable Voter lateMember;
@@ -82,9 +91,9 @@ final class Delegator {
         return Quorum.getLowestValue(inSyncMembers, getValue);
     }
 
-    /** Returns the value that every delegate has witnessed. */
+    /** Returns the value that the in-sync set has reached and every delegate has witnessed. */
     long getWitnessedValue(ToLongFunction<Voter> getValue) {
-        return isOpen() ? Quorum.getLowestValue(delegates, getValue) : 0;
+        return isOpen() ? Math.min(getInSyncValue(getValue), Quorum.getLowestValue(delegates, getValue)) : 0;
     }
 
     /** Returns whether no delegate answers the fence. Only a takeover by the in-sync set can then end the delegation. */
@@ -95,13 +104,31 @@ final class Delegator {
                 && getInSyncValue(Voter::getAvailability) > 0;
     }
 
-    /** Asks the delegates to witness {@code commit} and {@code round}, which the in-sync set has reached. */
+    /** Asks the delegates to witness {@code commit}, which the in-sync set must have, and {@code round}, which it need not. */
     void sendCommit(LogPrefix commit, long round) {
         if (commit.position().isAfter(sentCommit.position())) {
             sentCommit = commit;
         }
         for (int index = 0; index < delegates.size(); index++) {
             delegates.get(index).sendCommit(commit, round);
+        }
+    }
+
+    /**
+     * Sends {@code commit}, which this node has synced, to the delegates of other zones through the in-sync follower. That
+     * saves the round trip which {@link #sendCommit} begins after the follower's acknowledgement.
+     */
+    void relayCommit(LogPrefix commit) {
+        if (relayingFollower == null) {
+            return;
+        }
+        for (int index = 0; index < delegates.size(); index++) {
+            DelegateProgress delegate = delegates.get(index);
+            Peer peer = delegate.getPeer();
+            if (!peer.getZone().equals(context.environment().zone())) {
+                relayingFollower.sendRelay(new PeerRequest.RelayCommit(
+                        context.getNodeId(), peer.getNodeId(), delegate.createRequest(commit, 0)));
+            }
         }
     }
 
@@ -129,7 +156,8 @@ final class Delegator {
         }
         boolean allAvailable = Quorum.getLowestValue(members, Voter::getAvailability) > 0;
         if ((allAvailable && !hasRecentPartialCommit())
-                || delegates.stream().anyMatch(delegate -> !delegate.getPeer().isEligibleOwner())) {
+                || delegates.stream().anyMatch(delegate -> !delegate.getPeer().isEligibleOwner())
+                || hasSlowDelegate()) {
             closeDelegation();
         }
         if (phase == Phase.CLOSING && services.getNanos() >= nextFenceNanos) {
@@ -213,6 +241,13 @@ final class Delegator {
         return isOpening();
     }
 
+    private boolean hasSlowDelegate() {
+        return isOpen()
+                && context.clock().getNanosSince(openingStartNanos) > MIN_DELEGATION_NANOS
+                && delegates.stream()
+                        .anyMatch(delegate -> DelegateSelector.isSlow(services, delegate.getPeer(), excludedIds));
+    }
+
     private boolean isOpening() {
         return phase == Phase.OPENING;
     }
@@ -228,7 +263,13 @@ final class Delegator {
                         .toList());
         phase = Phase.OPENING;
         delegation = opened;
+        openingStartNanos = services.getNanos();
         inSyncMembers = inSync;
+        List<FollowerProgress> followers = inSync.stream()
+                .filter(FollowerProgress.class::isInstance)
+                .map(FollowerProgress.class::cast)
+                .toList();
+        relayingFollower = followers.size() == 1 ? followers.get(0) : null;
         delegates = peers.stream()
                 .map(peer -> new DelegateProgress(peer, opened, peer.getIncarnation()))
                 .toList();

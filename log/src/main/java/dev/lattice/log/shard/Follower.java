@@ -1,10 +1,12 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.LogEntry;
+import dev.lattice.log.storage.GroupCommit;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.InboundLink;
+import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -120,6 +122,22 @@ final class Follower {
         }
         link.sendAfterSync(new PeerResponse.Ack(
                 shard, append.epoch(), matchIndex, replica.getState().isVerified()));
+    }
+
+    /** Drops a relay whose entries this replica lacks. The owner also asks the delegate itself, after the acknowledgement. */
+    void handleRelay(InboundLink link, PeerRequest.RelayCommit relay) {
+        if (checkEpoch(link, relay.request().epoch())
+                && replica.getState().isVerified()
+                && replica.getTail().containsPrefix(relay.request().commit())) {
+            Peer delegate = services.network().getPeer(relay.delegateId());
+            GroupCommit groupCommit = services.storage().getGroupCommit();
+            groupCommit.runAfterSync(() -> {
+                if (delegate.isWritable()) {
+                    delegate.scheduleRequest(relay);
+                }
+            });
+            groupCommit.requestSync();
+        }
     }
 
     void handleCatchUp(InboundLink link, PeerRequest.CatchUp catchUp) {

@@ -191,6 +191,13 @@ final class FollowerProgress extends Voter {
         }
     }
 
+    /** Only a replicating peer has passed the probe that exposes a resumed owner. */
+    void sendRelay(PeerRequest.RelayCommit relay) {
+        if (phase == Phase.REPLICATING && peer.isWritable()) {
+            peer.scheduleRequest(relay);
+        }
+    }
+
     void sendConfirm(long round) {
         if (sentRound < round && verified && peer.isReachable()) {
             sentRound = round;

@@ -178,6 +178,9 @@ final class Ownership {
         if (!confirmations.isEmpty()) {
             long round = confirmations.startRound();
             followers.forEach(follower -> follower.sendConfirm(round));
+            if (delegator.isOpen()) {
+                delegator.sendCommit(LogPrefix.EMPTY, round);
+            }
             if (getQuorumValue(Voter::getCountedRound) >= round) {
                 services.context().getLoop().execute(this::completeConfirmations);
             }
@@ -265,6 +268,9 @@ final class Ownership {
     private void handleLocalSync(long index) {
         if (!stopped) {
             localVoter.recordSync(index);
+            if (delegator.isOpen() && index > replica.getCommitIndex()) {
+                delegator.relayCommit(replica.getTail().getPrefix(index));
+            }
             advanceCommitIndex();
         }
     }

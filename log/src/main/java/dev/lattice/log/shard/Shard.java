@@ -1,8 +1,6 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.LogCounter;
-import dev.lattice.log.storage.DelegateStore;
-import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.transport.InboundLink;
@@ -34,6 +32,7 @@ final class Shard {
     private final Replica replica;
     private final int shard;
     private final Follower follower;
+    private final Delegate delegate;
     private final Claim claim;
     private final ReplicaRemoval removal;
     private @Nullable Takeover takeover;
@@ -51,6 +50,7 @@ final class Shard {
         this.replica = replica;
         this.shard = replica.getShard();
         this.follower = new Follower(services, replica);
+        this.delegate = new Delegate(services);
         this.claim = new Claim(services, replica);
         this.removal = new ReplicaRemoval(services, replica);
         this.handledRecord = services.directory().getRecord(shard);
@@ -177,21 +177,15 @@ final class Shard {
         } else if (request instanceof PeerRequest.Confirm confirm) {
             follower.handleConfirm(link, confirm);
         } else if (request instanceof PeerRequest.StoreCommit store) {
-            DelegateStore delegateStore = services.storage().getDelegateStore();
-            boolean accepted = store.incarnation() >= delegateStore.getFirstIncarnation()
-                    && delegateStore.storeCommit(shard, store.epoch(), store.number(), store.commit());
-            link.sendAfterSync(new PeerResponse.StoreCommitReply(
-                    shard,
-                    store.epoch(),
-                    store.number(),
-                    accepted,
-                    store.commit().position().index(),
-                    store.round()));
+            delegate.handleStore(link, store);
+        } else if (request instanceof PeerRequest.RelayCommit relay) {
+            if (services.context().isLocalNode(relay.delegateId())) {
+                delegate.handleRelay(relay);
+            } else {
+                follower.handleRelay(link, relay);
+            }
         } else if (request instanceof PeerRequest.FenceDelegations fence) {
-            DelegateStore delegateStore = services.storage().getDelegateStore();
-            LogPrefix commit = delegateStore.fenceDelegations(shard, fence.epoch(), fence.number());
-            link.sendAfterSync(new PeerResponse.FenceDelegationsReply(
-                    shard, fence.epoch(), fence.number(), delegateStore.getFirstIncarnation(), commit));
+            delegate.handleFence(link, fence);
         } else if (request instanceof PeerRequest.Fence fence) {
             // Learning the record ends this node's own role before the replica promises the higher epoch.
             services.directory().learnRecord(fence.record());

@@ -9,6 +9,7 @@ import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
 import dev.lattice.runtime.health.LatencyMeter;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Peer {
     /** From this many losses in close succession, a peer waits 16 stable periods for shards. */
     private static final int MAX_LOSS_COUNT = 4;
+
+    /** The mean queueing delay is an exponential average over about this many ticks. */
+    private static final int MEAN_TICK_COUNT = 50;
+
+    /** Limits the weight of one pause in that average. */
+    private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final NodeContext context;
     private final Hello hello;
@@ -39,6 +46,7 @@ public final class Peer {
     private long eligibleSinceNanos;
     private LatencyMeter heartbeatMeter = new LatencyMeter();
     private @Nullable PeerRequest sentLeaseSet;
+    private long meanQueueingNanos;
     private boolean sendScheduled;
     private int lossCount;
     private boolean connected;
@@ -103,6 +111,10 @@ public final class Peer {
 
     public long getQueueingNanos() {
         return heartbeatMeter.getQueueingNanos();
+    }
+
+    public long getMeanQueueingNanos() {
+        return meanQueueingNanos;
     }
 
     /** Returns the latest round trip of a heartbeat, or the age of an unanswered one if that is higher. */
@@ -195,6 +207,7 @@ public final class Peer {
     /** Maintains the link and sends a heartbeat: to a neighbor always, and to another peer three times per lease timeout. */
     void handleTick(PeerRequest.LeaseSet leaseSet, boolean isNeighbor) {
         neighbor = isNeighbor;
+        meanQueueingNanos += (Math.min(getQueueingNanos(), MAX_SAMPLE_NANOS) - meanQueueingNanos) / MEAN_TICK_COUNT;
         LogSettings settings = context.settings();
         long timeoutNanos = connected ? settings.getLinkTimeoutNanos() : 2 * settings.leaseTimeoutNanos();
         if (link != null && context.clock().getNanosSince(lastHeardNanos) > timeoutNanos) {

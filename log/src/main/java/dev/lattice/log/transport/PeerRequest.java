@@ -34,14 +34,9 @@ public sealed interface PeerRequest extends TypedMessage {
                         EntryBatch.readFrom(fields));
             case CatchUp.TYPE -> new CatchUp(fields.readVarint32(), fields.readVarint(), fields.readBoolean());
             case Confirm.TYPE -> new Confirm(fields.readVarint32(), fields.readVarint(), fields.readVarint());
-            case StoreCommit.TYPE ->
-                new StoreCommit(
-                        fields.readVarint32(),
-                        fields.readVarint(),
-                        fields.readVarint(),
-                        fields.readVarint(),
-                        fields.readVarint(),
-                        LogPrefix.readFrom(fields));
+            case StoreCommit.TYPE -> StoreCommit.readFields(fields);
+            case RelayCommit.TYPE ->
+                new RelayCommit(fields.readString(), fields.readString(), StoreCommit.readFields(fields));
             case FenceDelegations.TYPE ->
                 new FenceDelegations(fields.readVarint32(), fields.readVarint(), fields.readVarint());
             default -> null;
@@ -194,6 +189,16 @@ public sealed interface PeerRequest extends TypedMessage {
             implements PeerRequest, ShardMessage {
         static final int TYPE = 10;
 
+        static StoreCommit readFields(ByteReader fields) {
+            return new StoreCommit(
+                    fields.readVarint32(),
+                    fields.readVarint(),
+                    fields.readVarint(),
+                    fields.readVarint(),
+                    fields.readVarint(),
+                    LogPrefix.readFrom(fields));
+        }
+
         @Override
         public int getType() {
             return TYPE;
@@ -203,6 +208,29 @@ public sealed interface PeerRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(epoch).writeVarint(number);
             commit.writeTo(writer.writeVarint(incarnation).writeVarint(round));
+        }
+    }
+
+    /**
+     * A commit that the owner has synced, on its way to a delegate. The in-sync follower passes it on once it has synced it
+     * too, and the delegate answers the owner. {@code request} confirms no round.
+     */
+    record RelayCommit(String ownerId, String delegateId, StoreCommit request) implements PeerRequest, ShardMessage {
+        static final int TYPE = 12;
+
+        @Override
+        public int shard() {
+            return request.shard();
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            request.writeFields(writer.writeString(ownerId).writeString(delegateId));
         }
     }
 
