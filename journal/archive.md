@@ -93,3 +93,9 @@ A full backlog refuses a batch only after receiving it, so 1,800 to 2,050 MiB we
 
 The new cluster logged evictions and stalled disks meanwhile, and the restore continued through them. A smaller run from S3Proxy lacked the last 1.7 s.
 By that CPU, 2 million contracts in 20 minutes need about 12 sequencer cores in all. That is computed: no run had over 4 cores, and compaction costs more in a larger store.
+
+## The archiver's compiler
+
+The archiver first had only the quick compiler, on the guess that its work on each byte is copying and native compression. That held on loopback without TLS.
+On real machines, an import of about 2,400 contracts a second left it behind the sequencers' retained log, because AES-GCM and SHA-256 have intrinsics only in the optimizing compiler.
+During that import, on 2 cores with mutual TLS and S3, it moved 56 MB/s on 1.07 cores with the quick compiler, and then 86 MB/s on 0.64 with both (one run each, of 90 and 70 s).
