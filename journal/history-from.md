@@ -9,7 +9,7 @@ Masked entries, conflicts and redlines also named the earlier authors.
 ## Values
 
 A masked entry now has an attribute's value only if the version after the last masked entry has that key with that value. An insert omits any other, and a retain has null for it.
-The scan keeps each run's attributes in the tree that already held its origins, with digests for long values. `SuggestedLinks` and the list of keys are deleted. The same mask serves a user who returns with a later JWT.
+The scan keeps each run's attributes in the tree that already held its origins, with digests for long values. Equal sets are shared: the first version charged each run for its own, which would have refused a resume through formatted typing much sooner than before. `SuggestedLinks` and the list of keys are deleted. The same mask serves a user who returns with a later JWT.
 
 | Option, rejected by reading the code | Reason |
 |---|---|

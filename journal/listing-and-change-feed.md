@@ -67,3 +67,21 @@ The difference is below the noise of these runs.
 
 Seeds from 1,000,000,000 add two consumers, which compare each empty page and each listing with what had committed 5 s earlier. Lower seeds keep their schedules. A search of 1,500 of them had no failure.
 Without the stored log index, 27 of `ChangeFeedTest`'s 64 seeds fail.
+
+## Pages over 100 ms
+
+Measured again on three cores, with three sequencers and one gateway, 256 shards, 3,000 short documents and 6,000 of 91 kB. Each row is a restart of the whole cluster, which ends the warm-up early. In ms:
+
+| Run | The gateway's first request: 1,000 long documents | The next five such pages | Six pages of 1,000 short ones |
+|---|---|---|---|
+| 1 | 106 | 28 to 57 | 14 to 26 |
+| 2 | 121 | 34 to 57 | 15 to 21 |
+| 3 | 122 | 30 to 60 | 10 to 20 |
+
+With only the short documents, the first page of 100 took 29 ms after a warm-up, and 52 ms after such a restart, in one run each. So long documents miss the target only with cold code or busy cores. The sizes of 2 million documents and 8,192 shards were not repeated. Nothing was changed:
+
+| Cause, from reading the code | Remedy | Why not |
+|---|---|---|
+| The warm-up lists nothing | List in it | It would save about 20 ms of 152, and nothing after an outage |
+| The first listing starts to load `IdCache` | Load it when a shard is taken over | A scan of every shard would compete with each failover, also where nobody lists |
+| A long document's first chunk shares a block with a neighbor's metadata, so each ID decompresses one | Keys for the metadata in a range of their own | It changes the stored format, and has the repair problem of the first option above |

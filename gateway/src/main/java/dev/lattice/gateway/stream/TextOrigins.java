@@ -1,5 +1,7 @@
 package dev.lattice.gateway.stream;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,6 @@ final class TextOrigins {
 
     /** A run, and its node in the caller's map of the origins. */
     private static final int BYTES_PER_RUN = 144;
-
-    private static final int MAX_UNCHARGED_KEY_COUNT = 64;
 
     /** Characters with consecutive origins. */
     static final class Run {
@@ -41,6 +41,9 @@ final class TextOrigins {
     private record Halves(@Nullable Run left, @Nullable Run right) {}
 
     private final SplittableRandom random = new SplittableRandom(0);
+    /** Runs share equal attributes, so only distinct ones take memory. */
+    private final Map<ValueDigests, ValueDigests> distinctValues = new HashMap<>();
+
     private long byteCount;
     /** The initial length is unknown, so the first run is longer than any document. */
     private @Nullable Run root = createRun(INITIAL_ORIGIN, 1 << 30, ValueDigests.NONE);
@@ -54,7 +57,7 @@ final class TextOrigins {
         Halves halves = splitTree(root, index);
         Run left = halves.left();
         if (!tryExtendLastRun(left, origin, length, values)) {
-            left = joinTrees(left, createRun(origin, length, values));
+            left = joinTrees(left, createRun(origin, length, internValues(values)));
         }
         root = joinTrees(left, halves.right());
     }
@@ -76,7 +79,7 @@ final class TextOrigins {
     }
 
     private Run createRun(long origin, int length, ValueDigests values) {
-        byteCount += BYTES_PER_RUN + (long) values.getKeyCount() * ValueDigests.BYTES_PER_KEY;
+        byteCount += BYTES_PER_RUN;
         return new Run(origin, length, values, random.nextInt());
     }
 
@@ -144,22 +147,22 @@ final class TextOrigins {
         if (node == null) {
             return;
         }
-        int oldKeyCount = node.values.getKeyCount() + node.pendingChange.getKeyCount();
-        node.values = node.values.compose(change, false);
+        node.values = internValues(node.values.compose(change, false));
         if (node.left != null || node.right != null) {
-            node.pendingChange = node.pendingChange.compose(change, true);
+            node.pendingChange = internValues(node.pendingChange.compose(change, true));
         }
-        byteCount += (long) (node.values.getKeyCount() + node.pendingChange.getKeyCount() - oldKeyCount)
-                * ValueDigests.BYTES_PER_KEY;
-        // Changes with ever new keys accumulate, and each composition copies them. This bounds that work.
-        byteCount += Math.max(0, node.pendingChange.getKeyCount() - MAX_UNCHARGED_KEY_COUNT);
+    }
+
+    private ValueDigests internValues(ValueDigests values) {
+        ValueDigests known = distinctValues.putIfAbsent(values, values);
+        byteCount += known == null ? values.estimateBytes() : 0;
+        return known == null ? values : known;
     }
 
     private void propagateChange(Run node) {
         ValueDigests change = node.pendingChange;
-        if (change.getKeyCount() > 0) {
+        if (!change.digestsByKey().isEmpty()) {
             node.pendingChange = ValueDigests.NONE;
-            byteCount -= (long) change.getKeyCount() * ValueDigests.BYTES_PER_KEY;
             applyChange(node.left, change);
             applyChange(node.right, change);
         }

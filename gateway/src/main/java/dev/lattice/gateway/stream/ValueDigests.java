@@ -17,7 +17,7 @@ record ValueDigests(Map<String, @Nullable Object> digestsByKey) {
     static final ValueDigests NONE = new ValueDigests(Map.of());
 
     /** A node of the map, with its key and value. */
-    static final int BYTES_PER_KEY = 160;
+    private static final int BYTES_PER_KEY = 160;
 
     private static final int MAX_VERBATIM_LENGTH = 64;
 
@@ -48,7 +48,7 @@ record ValueDigests(Map<String, @Nullable Object> digestsByKey) {
         return new ValueDigests(result);
     }
 
-    int getKeyCount() {
-        return digestsByKey.size();
+    long estimateBytes() {
+        return (digestsByKey.size() + 1L) * BYTES_PER_KEY;
     }
 }
