@@ -3,6 +3,7 @@ package dev.lattice.gateway;
 import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
 import static dev.lattice.gateway.GatewayFixture.selectByType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayMessage;
@@ -72,6 +73,21 @@ class ResubscriptionTest {
         fixture.runMillis(50);
 
         assertThat(alice.received.getText()).isEqualTo("xhello\n");
+    }
+
+    @Test
+    void replacesUnansweredIdleRequestAtEdit() {
+        fixture.second.holdsSubscriptions = true;
+        handOver();
+        fixture.runMillis(1_900);
+
+        alice.submitInsert(1, 0, "x");
+        alice.submitInsert(2, 0, "y");
+        fixture.runMillis(20);
+
+        assertThat(listSubscribeMessages())
+                .extracting(GatewayMessage.Subscribe::idle, GatewayMessage.Subscribe::expectsEdits)
+                .containsExactly(tuple(true, false), tuple(false, true));
     }
 
     @Test

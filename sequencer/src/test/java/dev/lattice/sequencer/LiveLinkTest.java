@@ -100,6 +100,35 @@ class LiveLinkTest {
     }
 
     @Test
+    void answersSubscriptionAheadOfIdleOneForSameDocument() {
+        fixture.runForMillis(1000);
+        for (int id = 1; id <= 2_000; id++) {
+            reader.sendMessage(new GatewayMessage.Subscribe(id, "idle-" + id, 1, 1, false, true));
+        }
+        reader.sendMessage(new GatewayMessage.Subscribe(2_001, DOCUMENT_ID, 1, 1, false, true));
+
+        reader.sendMessage(new GatewayMessage.Subscribe(2_002, DOCUMENT_ID));
+
+        reader.takeMessage(OwnerMessage.Subscribed.class);
+        assertThat(reader.listMessages(OwnerMessage.SubscriptionEnded.class)).hasSizeLessThan(1_000);
+    }
+
+    @Test
+    void savesEditAheadOfSubscriptionsOfReconnectStorm() {
+        fixture.runForMillis(1000);
+        fixture.log.failOver(0);
+        for (int id = 1; id <= 10_000; id++) {
+            reader.sendMessage(new GatewayMessage.Subscribe(id, "resumed-" + id));
+        }
+        reader.sendMessage(new GatewayMessage.Subscribe(10_001, DOCUMENT_ID));
+        reader.takeMessage(OwnerMessage.SubscriptionEnded.class);
+
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x"))))
+                .isNotInstanceOf(DocumentResponse.Failure.class);
+        assertThat(reader.listMessages(OwnerMessage.SubscriptionEnded.class)).hasSizeLessThan(5_000);
+    }
+
+    @Test
     void reportsDocumentWhoseCommitThePreviousOwnerMayNotHaveDelivered() {
         fixture.log.appliesEntries = false;
         gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));

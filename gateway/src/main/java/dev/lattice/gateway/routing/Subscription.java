@@ -32,6 +32,9 @@ public final class Subscription {
     /** While the subscription is deferred, the tick at which it is sent. */
     long dueTick;
 
+    /** Whether the last {@code Subscribe} let the owner answer all others first. */
+    private boolean isRequestedAsIdle;
+
     private long lastUsedTick = NEVER;
     private long lastEditTick = NEVER;
 
@@ -44,6 +47,11 @@ public final class Subscription {
     /** Returns whether a responsive owner has accepted the subscription. */
     public boolean isLive() {
         return accepted && link != null && link.isResponsive();
+    }
+
+    /** Returns whether a responsive owner has yet to answer {@code Subscribe}. */
+    public boolean isQueuedAtOwner() {
+        return !accepted && link != null && link.isResponsive();
     }
 
     /** Returns whether the shard has a new owner, at which this idle subscription awaits its turn. */
@@ -118,10 +126,10 @@ public final class Subscription {
         subscriptions.attach(this);
     }
 
-    /** Records that a client depends on the subscription now, which ends a deferral. */
+    /** Records that a client depends on the subscription now, which ends a deferral and replaces an idle request. */
     public void markUsed() {
         lastUsedTick = subscriptions.getTick();
-        if (link == null && isDeferred()) {
+        if (link == null ? isDeferred() : !accepted && isRequestedAsIdle) {
             start();
         }
     }
@@ -136,6 +144,7 @@ public final class Subscription {
 
     GatewayMessage.Subscribe createRequest() {
         boolean expectsEdits = subscriptions.getTick() - lastEditTick <= IDLE_TICKS;
-        return new GatewayMessage.Subscribe(id, documentId, generation, headSeq, expectsEdits, isIdle());
+        isRequestedAsIdle = isIdle();
+        return new GatewayMessage.Subscribe(id, documentId, generation, headSeq, expectsEdits, isRequestedAsIdle);
     }
 }

@@ -155,7 +155,7 @@ final class LiveSession implements LinkListener {
         context.shards()
                 .openDocument(
                         message.documentId(),
-                        message.idle() ? TaskClass.IDLE_LOOKUP : TaskClass.LOOKUP,
+                        selectLookupClass(message),
                         document -> {
                             if (canResume(message, document)) {
                                 resumeSubscription(subscription, document, message);
@@ -165,6 +165,13 @@ final class LiveSession implements LinkListener {
                             }
                         },
                         onFailure);
+    }
+
+    private static TaskClass selectLookupClass(GatewayMessage.Subscribe message) {
+        if (message.expectsEdits()) {
+            return TaskClass.LOOKUP;
+        }
+        return message.idle() ? TaskClass.IDLE_LOOKUP : TaskClass.SUBSCRIPTION_LOOKUP;
     }
 
     /**

@@ -57,6 +57,14 @@ public final class DocumentLog {
 
     private record Waiter(long index, Runnable onSuccess, Consumer<Failure> onFailure) {}
 
+    /** The callers that wait for the head, and the most urgent class in which it is being read. */
+    private static final class PendingOpen {
+        final List<Waiter> waiters = new ArrayList<>(1);
+
+        @Nullable
+        TaskClass readClass;
+    }
+
     private final ServedShard shard;
     private final String documentId;
     private final DocumentTasks tasks;
@@ -65,7 +73,7 @@ public final class DocumentLog {
 
     private final RecordOverlay overlay = new RecordOverlay();
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
-    private @Nullable List<Waiter> openWaiters;
+    private @Nullable PendingOpen pendingOpen;
     private @Nullable DocumentHead committedHead;
     /** The last committed record, if it may have the provenance of the next. */
     private @Nullable LogRecord lastCommittedName;
@@ -340,30 +348,40 @@ public final class DocumentLog {
             tasks.runNow(() -> onOpened.accept(this), onFailure);
             return;
         }
-        var waiter = new Waiter(0, () -> onOpened.accept(this), onFailure);
-        if (openWaiters != null) {
-            openWaiters.add(waiter);
-            return;
+        if (pendingOpen == null) {
+            pendingOpen = new PendingOpen();
         }
-        List<Waiter> waiters = new ArrayList<>(List.of(waiter));
-        openWaiters = waiters;
+        pendingOpen.waiters.add(new Waiter(0, () -> onOpened.accept(this), onFailure));
+        // The read of a less urgent class may be queued behind thousands of others.
+        if (pendingOpen.readClass == null || taskClass.compareTo(pendingOpen.readClass) < 0) {
+            pendingOpen.readClass = taskClass;
+            readHead(taskClass, pendingOpen);
+        }
+    }
+
+    /** Only the first read that ends completes {@code open}, because records may be appended from then on. */
+    private void readHead(TaskClass taskClass, PendingOpen open) {
         tasks.readCommitted(
                 taskClass,
                 reader -> reader.isRestoring() ? Optional.<DocumentHead>empty() : Optional.of(reader.readHead()),
                 storedHead -> {
+                    if (pendingOpen != open) {
+                        return;
+                    }
                     DocumentHead head = storedHead.orElse(DocumentHead.ABSENT);
                     restoring = storedHead.isEmpty();
-                    openWaiters = null;
+                    pendingOpen = null;
                     committedHead = head;
-
                     assignedSeq = head.seq();
                     freezeAppended = head.freeze() != null;
                     deletionAppended = head.deleted();
-                    waiters.forEach(each -> tasks.runUnlessDeleted(each.onSuccess(), each.onFailure()));
+                    open.waiters.forEach(each -> tasks.runUnlessDeleted(each.onSuccess(), each.onFailure()));
                 },
                 failure -> {
-                    openWaiters = null;
-                    waiters.forEach(each -> each.onFailure().accept(failure));
+                    if (pendingOpen == open) {
+                        pendingOpen = null;
+                        open.waiters.forEach(each -> each.onFailure().accept(failure));
+                    }
                 });
     }
 

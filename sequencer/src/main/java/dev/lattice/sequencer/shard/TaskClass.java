@@ -4,11 +4,13 @@ import dev.lattice.runtime.budget.FairQueue;
 
 /**
  * What a background task does. Each class has its own threads, so a backlog of slow tasks never stands in front of a fast
- * one, and within a class users take turns.
+ * one, and within a class users take turns. The lookups are declared in the order of their urgency.
  */
 public enum TaskClass {
     /** A point read, one page of history, or work on a small document. */
     LOOKUP(64, 8),
+    /** The head of a document for a subscription that expects no edit. Thousands arrive when gateways fail. */
+    SUBSCRIPTION_LOOKUP(128, 128),
     /** The head of a document that no client waits for. Thousands arrive after an owner change. */
     IDLE_LOOKUP(32, 32),
     /** A round of conflict checks for which no request waits. The limit leaves the other cores to keystrokes. */
