@@ -123,6 +123,35 @@ class FailoverTest {
     }
 
     @Test
+    void keepsResumeQueuedWhileOwnerIsSlowButResponsive() {
+        FakeConnection previous = fixture.openEditor("alice");
+        previous.disconnect();
+        fixture.runMillis(6_000);
+        fixture.first.holdsSubscriptions = true;
+
+        FakeConnection resumed = fixture.startResume(fixture.createEditorToken("alice"), previous);
+        fixture.runMillis(7_000);
+        fixture.first.answerHeldSubscriptions();
+        fixture.runMillis(300);
+
+        assertThat(resumed.received.getAll(ServerMessage.Queued.class)).hasSize(3);
+        assertThat(resumed.received.getAll(ServerMessage.Opened.class)).hasSize(1);
+    }
+
+    @Test
+    void refusesQueuedOpenOnceOwnerFallsSilent() {
+        fixture.first.holdsSubscriptions = true;
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.runMillis(4_000);
+        assertThat(alice.closed).isFalse();
+
+        fixture.network.partitionHosts("gateway", "s1");
+        fixture.runMillis(2_000);
+
+        assertThat(alice.received.getErrorCode()).isEqualTo("unavailable");
+    }
+
+    @Test
     void resubscribesNothingForClientsThatLeftDuringLongPartition() {
         FakeConnection alice = fixture.openEditor("alice");
         fixture.network.partitionHosts("gateway", "s1");

@@ -43,6 +43,46 @@ class PresenceTest {
     }
 
     @Test
+    void busyLoopPostponesListOfResumedClientButNotOfNewOne() {
+        fixture.first.participants = List.of(encodeParticipant(0));
+        FakeConnection previous = fixture.openEditor("alice");
+        fixture.runMillis(200);
+
+        fixture.exhaustBudget();
+        FakeConnection newcomer = fixture.openEditor("bob");
+        fixture.runMillis(200);
+        assertThat(getMessages(newcomer)).hasSize(1);
+
+        fixture.runMillis(2_000);
+        fixture.exhaustBudget();
+        FakeConnection resumed = fixture.startResume(fixture.createEditorToken("alice"), previous);
+        fixture.runMillis(4_900);
+        assertThat(getMessages(resumed)).isEmpty();
+        fixture.runMillis(200);
+        assertThat(getMessages(resumed)).singleElement().matches(ServerMessage.Presence::endsList);
+    }
+
+    @Test
+    void reconnectStormRequestsNoListForEachArrival() {
+        FakeConnection previous = fixture.openEditor("alice");
+        String token = fixture.createEditorToken("alice");
+        fixture.runMillis(2_000);
+        fixture.first.messages.clear();
+
+        for (int count = 0; count < 1_000; count++) {
+            fixture.startResume(token, previous).disconnect();
+            if (count % 20 == 19) {
+                fixture.startResume(token, previous);
+            }
+            fixture.runMillis(1);
+        }
+
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.PresenceChanges.class))
+                .filteredOn(GatewayMessage.PresenceChanges::requestsList)
+                .hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
     void sendsChangesInsideWriteOfEntries() {
         FakeConnection alice = fixture.openEditor("alice");
         fixture.runMillis(200);

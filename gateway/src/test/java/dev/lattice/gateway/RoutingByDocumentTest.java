@@ -50,6 +50,19 @@ class RoutingByDocumentTest {
     }
 
     @Test
+    void answersResumeAndRoutesItInOneWrite() {
+        announceGateways(SELF, PEER, FOREIGN);
+        FakeConnection previous = fixture.openEditor("alice");
+
+        FakeConnection resumed = fixture.startResume(fixture.createEditorToken("alice"), previous);
+        fixture.runMillis(10);
+
+        assertThat(resumed.sentArrays).hasSize(1);
+        assertThat(resumed.received.messages)
+                .hasExactlyElementsOfTypes(ServerMessage.Opened.class, Route.class, ServerMessage.Heartbeat.class);
+    }
+
+    @Test
     void spreadsGrowingRoomOverItsCellAndThenOverAll() {
         announceGateways(SELF, PEER, FOREIGN);
         String documentId = IntStream.range(0, 100)

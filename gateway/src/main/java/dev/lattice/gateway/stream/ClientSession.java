@@ -6,13 +6,10 @@ import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.latency.ConnectionLatency;
-import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
-import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.LatencyReport;
@@ -32,24 +29,13 @@ import org.jspecify.annotations.Nullable;
  * The protocol state of one connection. It moves from {@code CONNECTED} to {@code OPENING} on OPEN, to {@code OPEN} when
  * OPENED is sent, and from any state to {@code CLOSED}.
  */
-final class ClientSession extends TimerWheel.Task implements ConnectionListener, SharedReservations.Holder {
-    private static final long OPEN_MESSAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final long QUEUED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** Well below the opening timeout, or an overloaded gateway would load snapshots only for sessions about to end. */
-    private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
-
-    private static final int QUEUE_RETRY_MILLIS = 2_000;
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
-    /** A stalled transfer retains a whole snapshot, which counts against its user's share. */
-    private static final long SNAPSHOT_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
+final class ClientSession implements ConnectionListener, SharedReservations.Holder {
     private static final int MAX_UNAUTHENTICATED_PINGS = 2_048;
 
     /** One WebSocket message is handled without yielding, and could otherwise hold millions of protocol messages. */
     private static final int MAX_BATCHED_MESSAGES = 1_024;
 
-    private enum State {
+    enum State {
         CONNECTED,
         OPENING,
         OPEN,
@@ -64,9 +50,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private final SessionAccess access;
     private final SessionOutput output;
     private final SessionRouting routing;
+    private final SessionTimeouts timeouts;
     private State state = State.CONNECTED;
-    private long lastProgressNanos;
-    private long lastReceiveNanos;
     private ClientMessage.@Nullable Open openRequest;
     private String clientId = "";
     private UserQuotas.@Nullable Quota quota;
@@ -97,8 +82,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         access = new SessionAccess(context, this);
         output = new SessionOutput(this, connection, hub.reservations);
         routing = new SessionRouting(context, this);
-        lastProgressNanos = context.loop().getNanoTime();
-        context.wheel().schedule(this, lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS);
+        timeouts = new SessionTimeouts(context, this, connection);
     }
 
     /** Fails the sessions that share a read on behalf of {@code user}. A refusal of that user spares the others. */
@@ -143,6 +127,19 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return participant;
     }
 
+    SessionTimeouts getTimeouts() {
+        return timeouts;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Returns whether the open waits in a queue for the subscription or for a snapshot. */
+    boolean isQueued() {
+        return stream != null && stream.isQueued(this);
+    }
+
     boolean isOpen() {
         return state == State.OPEN;
     }
@@ -155,6 +152,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Returns whether both the cluster and the client support {@code feature}. False until OPENED is sent. */
     boolean isEnabled(Feature feature) {
         return feature.isEnabledAt(featureLevel);
+    }
+
+    /** Returns whether the client had a copy when it sent OPEN. False until OPENED is sent. */
+    boolean isResumed() {
+        return resumed;
     }
 
     DocumentActivity.Client describeClient() {
@@ -174,7 +176,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     @Override
     public void onMessage(ByteReader message) {
-        lastReceiveNanos = context.loop().getNanoTime();
+        timeouts.recordReceive();
         try {
             for (int count = 0; state != State.CLOSED && message.hasRemaining(); count++) {
                 if (count == MAX_BATCHED_MESSAGES) {
@@ -198,7 +200,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     public void onWritable() {
         output.handleWritable();
         if (reader != null) {
-            lastProgressNanos = context.loop().getNanoTime();
+            timeouts.recordProgress();
             reader.sendBacklog();
         }
     }
@@ -301,7 +303,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         }
         state = State.OPEN;
         auditOpen(getGrant(), "ok");
-        context.wheel().schedule(this, access.getExpiryNanos());
+        timeouts.scheduleExpiry();
         ClientMessage.Open request = Objects.requireNonNull(openRequest);
         featureLevel =
                 Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());
@@ -309,7 +311,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         openRequest = null;
         resumed = request.generation() != 0;
         byte[] resumeToken = access.adoptClaims(claims);
-        lastProgressNanos = context.loop().getNanoTime();
+        timeouts.recordProgress();
         var opened = new ServerMessage.Opened(
                 getGrant().user(),
                 getGrant().role().getWireName(),
@@ -326,61 +328,15 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         reader = liveStream.addReader(this, connection);
         reader.start(request, opened, seq, snapshot);
         liveStream.announceState(this);
-        if (snapshot == null) {
-            routing.sendFirstRoute();
-        }
-    }
-
-    @Override
-    protected void handleTimer(long nowNanos) {
-        if (state == State.CLOSED) {
-            return;
-        }
-        long stalledNanos = nowNanos - lastProgressNanos;
-        if (nowNanos >= access.getExpiryNanos()) {
-            fail(new RefusalException(ErrorCode.TOKEN_EXPIRED, "The token has expired"));
-        } else if (state == State.CONNECTED && stalledNanos >= OPEN_MESSAGE_TIMEOUT_NANOS) {
-            fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "No OPEN message arrived within 10 s"));
-        } else if (state == State.OPENING && stalledNanos >= OPENING_TIMEOUT_NANOS) {
-            fail(new RefusalException(ErrorCode.OVERLOADED, "The document could not be opened within 30 s"));
-        } else if (state == State.OPENING) {
-            continueOpening(nowNanos);
-        } else if (state == State.OPEN && nowNanos - lastReceiveNanos >= SILENCE_TIMEOUT_NANOS) {
-            fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "The client sent nothing for 90 s"));
-        } else if (reader != null && reader.isSendingSnapshot() && stalledNanos >= SNAPSHOT_STALL_TIMEOUT_NANOS) {
-            fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "The client read nothing of the snapshot for 30 s"));
-        } else {
-            // The wheel runs a task within one revolution, which is precise enough for the long timeouts.
-            context.wheel()
-                    .schedule(
-                            this,
-                            state == State.CONNECTED
-                                    ? lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS
-                                    : access.getExpiryNanos());
-        }
-    }
-
-    /** Keeps a client that waits for its snapshot. Without this it would time out, and its load would be wasted. */
-    private void continueOpening(long nowNanos) {
-        context.wheel().schedule(this, nowNanos + QUEUED_INTERVAL_NANOS);
-        if (stream == null || stream.isCutOff() || !stream.getSnapshots().hasWaiter(this)) {
-            return;
-        }
-        if (stream.getSnapshots().isLoading() || nowNanos - lastProgressNanos < QUEUE_TIMEOUT_NANOS) {
-            connection.send(new ServerMessage.Queued().toBytes());
-        } else {
-            fail(new RefusalException(
-                    ErrorCode.OVERLOADED, "The open waited 20 s behind other opens", QUEUE_RETRY_MILLIS));
-        }
     }
 
     private void handleMessage(ClientMessage message) {
         if (state == State.CONNECTED && message instanceof ClientMessage.Open open) {
             handleOpen(open);
         } else if (state == State.OPEN && message instanceof ClientMessage.Submit submit) {
-            prepareForwarder(submit).forwardEdit(submit, lastReceiveNanos);
+            prepareForwarder(submit).forwardEdit(submit, timeouts.getLastReceiveNanos());
         } else if (state == State.OPEN && message instanceof ClientMessage.SubmitPart part) {
-            prepareForwarder(part.submit()).addPart(documentId, part, lastReceiveNanos);
+            prepareForwarder(part.submit()).addPart(documentId, part, timeouts.getLastReceiveNanos());
         } else if (state == State.OPEN && message instanceof ClientMessage.SetPresence selection) {
             if (Objects.requireNonNull(quota).tryChargePresence()) {
                 publishSelection(selection);
@@ -397,7 +353,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     private void handleLatencyReport(LatencyReport report) {
         if (getGrant().role().canEdit() && Objects.requireNonNull(quota).tryChargeReport(report.getKeystrokeCount())) {
-            prepareLatency().handleReport(report, lastReceiveNanos);
+            prepareLatency().handleReport(report, timeouts.getLastReceiveNanos());
         }
     }
 
@@ -426,28 +382,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     }
 
     private void handleOpen(ClientMessage.Open open) {
-        if (open.schemaVersion() != Schema.INITIAL_VERSION) {
-            throw new RefusalException(
-                    ErrorCode.UNSUPPORTED_SCHEMA,
-                    "schemaVersion=" + open.schemaVersion() + " must be " + Schema.INITIAL_VERSION);
-        }
-        if (!Limits.isValidClientId(open.clientId())) {
-            throw new MalformedDataException("clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
-        }
-        if (Limits.isReservedClientId(open.clientId())) {
-            throw new MalformedDataException("clientId=" + open.clientId() + " is reserved for restores and repairs");
-        }
-        if (open.generation() == 0 && open.seq() != 0) {
-            throw new MalformedDataException("resuming from seq=" + open.seq() + " requires a generation");
-        }
+        DocumentOpening.validateRequest(open);
         hub.requireAdmission(documentId, open);
         state = State.OPENING;
         openRequest = open;
         routing.handleOpen(open);
         maxSchemaVersion = open.maxSchemaVersion();
         clientId = open.clientId();
-        lastProgressNanos = lastReceiveNanos;
-        context.wheel().schedule(this, lastProgressNanos + QUEUED_INTERVAL_NANOS);
+        timeouts.startOpening();
         hub.admit(() -> context.authenticator().authenticate(open.token(), this::joinDocument, this::fail));
     }
 
@@ -482,7 +424,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         // A viewer that resumes may have sent edits as an editor, and needs the owner's answer for them.
         getGrant().requireRole(documentId, resumed ? Role.VIEWER : Role.SUGGESTER);
         if (submit.continuation() && !isEnabled(Feature.CONTINUATIONS)) {
-
             throw new MalformedDataException("a continuation is not permitted at featureLevel=" + featureLevel);
         }
         if (editForwarder == null) {

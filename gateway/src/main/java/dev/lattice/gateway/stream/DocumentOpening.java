@@ -3,11 +3,14 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
@@ -38,6 +41,24 @@ final class DocumentOpening {
         this.session = session;
         this.grant = grant;
         this.request = request;
+    }
+
+    /** Throws if {@code open} is invalid for any document. */
+    static void validateRequest(ClientMessage.Open open) {
+        if (open.schemaVersion() != Schema.INITIAL_VERSION) {
+            throw new RefusalException(
+                    ErrorCode.UNSUPPORTED_SCHEMA,
+                    "schemaVersion=" + open.schemaVersion() + " must be " + Schema.INITIAL_VERSION);
+        }
+        if (!Limits.isValidClientId(open.clientId())) {
+            throw new MalformedDataException("clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
+        }
+        if (Limits.isReservedClientId(open.clientId())) {
+            throw new MalformedDataException("clientId=" + open.clientId() + " is reserved for restores and repairs");
+        }
+        if (open.generation() == 0 && open.seq() != 0) {
+            throw new MalformedDataException("resuming from seq=" + open.seq() + " requires a generation");
+        }
     }
 
     static RefusalException createGenerationMismatch(String documentId) {

@@ -138,6 +138,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         return closed;
     }
 
+    boolean isQueued(ClientSession session) {
+        return !cutOff
+                && (snapshots.hasWaiter(session)
+                        || (waitingSessions.containsKey(session) && subscription.isQueuedAtOwner()));
+    }
+
     /** Calls {@link ClientSession#handleStreamLive}, possibly before returning, or fails the session. */
     void addSession(ClientSession session) {
         sessions.put(session.getConnectionId(), session);
@@ -440,6 +446,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         cutOff |= context.routes().mayMissOwner(documentId);
         if (!wasCutOff) {
             abandonedFromNanos = nowNanos + ABANDONMENT_NANOS;
+        }
+        if (!cutOff && subscription.isQueuedAtOwner()) {
+            // A refused client would repeat its handshake, and then join the end of the same queue.
+            return;
         }
         RefusalException refusal = createCutOffRefusal(documentId);
         for (ClientSession session : List.copyOf(sessions.values())) {

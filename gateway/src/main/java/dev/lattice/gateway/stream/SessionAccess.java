@@ -65,7 +65,7 @@ final class SessionAccess {
         grant = newGrant;
         long lifetimeMillis = Math.min(context.authenticator().getRemainingMillis(newGrant), MAX_TOKEN_LIFETIME_MILLIS);
         expiryNanos = context.loop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis);
-        context.wheel().schedule(session, expiryNanos);
+        session.getTimeouts().scheduleExpiry();
     }
 
     /** Returns the resume token for OPENED. */

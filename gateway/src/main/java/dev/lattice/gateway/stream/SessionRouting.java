@@ -7,6 +7,8 @@ import dev.lattice.protocol.client.ServerMessage;
 
 /** Tells one client which gateway to use, and when to leave this one. */
 final class SessionRouting {
+    private static final byte[] EMPTY = {};
+
     private final StreamContext context;
     private final ClientSession session;
     private int followedKey;
@@ -45,6 +47,11 @@ final class SessionRouting {
         sendRoute(followedKey);
     }
 
+    /** Returns the first route of a session without a snapshot, which travels with OPENED, or no bytes. */
+    byte[] encodeFirstRoute() {
+        return encodeRoute(followedKey);
+    }
+
     /** Sends a new route, for which the client's earlier choice no longer counts. */
     void sendChangedRoute() {
         sendRoute(0);
@@ -58,9 +65,13 @@ final class SessionRouting {
     }
 
     private void sendRoute(int routeKey) {
-        if (!session.isPastSnapshot()) {
-            return;
+        byte[] route = session.isPastSnapshot() ? encodeRoute(routeKey) : EMPTY;
+        if (route.length > 0) {
+            session.sendControl(route);
         }
+    }
+
+    private byte[] encodeRoute(int routeKey) {
         DocumentStream stream = session.getStream();
         // A redirect costs a handshake, and most clients of an idle document close it without an edit.
         boolean mayRedirect = stream.isActive()
@@ -69,9 +80,10 @@ final class SessionRouting {
                 context.routes().findRoute(stream.getDocumentId(), routeKey, stream.countSessions(), mayRedirect);
         lacksRoute = route == null;
         hasProvisionalRoute = route != null && route.key() == ClientRoutes.PROVISIONAL_KEY;
-        if (route != null) {
-            context.metrics().redirects.increment(route.redirects() ? 1 : 0);
-            session.sendControl(route.toBytes());
+        if (route == null) {
+            return EMPTY;
         }
+        context.metrics().redirects.increment(route.redirects() ? 1 : 0);
+        return route.toBytes();
     }
 }

@@ -21,6 +21,9 @@ public final class StreamHub {
     private static final int MAX_SNAPSHOT_LOADS = 64;
     private static final int MAX_USER_SNAPSHOT_LOADS = 16;
     private static final int ADMISSIONS_PER_TURN = 256;
+    /** What a new connection costs, in writes. From about 500 a second, a reconnect storm postpones optional work. */
+    private static final int CONNECTION_WRITE_COUNT = 32;
+
     private static final long MOVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long REDIRECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final int CUT_OFF_MOVES_PER_INTERVAL = 100;
@@ -63,6 +66,7 @@ public final class StreamHub {
         var session = new ClientSession(context, this, connection, ++lastConnectionId, documentId);
         sessions.add(session);
         context.metrics().connections.increment();
+        context.batchDelay().recordItems(CONNECTION_WRITE_COUNT, context.loop().getNanoTime());
         if (draining) {
             context.loop().execute(() -> refuseWhileStopping(session));
         }

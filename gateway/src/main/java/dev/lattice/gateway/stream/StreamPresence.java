@@ -31,6 +31,12 @@ final class StreamPresence extends TimerWheel.Task {
     /** Also the shortest time between two lists for a reader that keeps falling behind. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /**
+     * On a loop over its budget, a client that resumes uses its previous list for this long. A reconnect storm has then
+     * passed, and its readers of one document share one list from the owner.
+     */
+    private static final long RESUME_LIST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** A client without {@link Feature#PRESENCE_LISTS} forgets a participant after 60 s without news. */
     private static final long REPETITION_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -56,7 +62,9 @@ final class StreamPresence extends TimerWheel.Task {
         if (needsRepetition(reader) && repetitionNanos == NEVER) {
             repetitionNanos = context.loop().getNanoTime() + REPETITION_NANOS;
         }
-        scheduleRequest(BATCH_NANOS);
+        boolean isPostponed = reader.getSession().isResumed()
+                && context.batchDelay().isOverBudget(context.loop().getNanoTime());
+        scheduleRequest(isPostponed ? RESUME_LIST_DELAY_NANOS : BATCH_NANOS);
     }
 
     /** Call before a connection's first report. */

@@ -90,7 +90,8 @@ final class StreamReader {
                 context.authenticator().getTimeMillis());
         if (initialSnapshot == null
                 || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
-            sendBacklog(opened.toBytes());
+            byte[] route = initialSnapshot == null ? session.getRouting().encodeFirstRoute() : EMPTY;
+            sendBacklog(FanOut.joinMessages(opened.toBytes(), route));
         }
     }
 
