@@ -5,8 +5,13 @@ import type { Connection } from "./connection.js";
 const MAX_ATTEMPT_COUNT = 3;
 const MIN_STAGGER_MILLIS = 250;
 const MAX_STAGGER_MILLIS = 1000;
-/** A handshake can wait behind an upload's window, which is about a second of the link's time. */
-const UPLOAD_STAGGER_MILLIS = 2000;
+/** A handshake can wait behind an upload's window, and any other gateway would need the upload from its start. */
+export const UPLOAD_STAGGER_MILLIS = 2000;
+/**
+ * A route's first fallback is in another zone, so a slow handshake there usually means that it is admitting the other
+ * clients of a failed gateway. Further attempts would multiply that load. See journal/reconnect-storm.md.
+ */
+export const FALLBACK_STAGGER_MILLIS = 1500;
 const MIN_UPGRADE_TIMEOUT_MILLIS = 3000;
 const MAX_UPGRADE_TIMEOUT_MILLIS = 24_000;
 
@@ -33,7 +38,7 @@ export class ConnectionRace {
   #timeoutCount = 0;
   /** The last attempt that got the full timeout. */
   #primaryAttempt: Connection | null = null;
-  #resumesUpload = false;
+  #nextMinStaggerMillis = MIN_STAGGER_MILLIS;
 
   constructor(runtime: Runtime, handler: RaceHandler) {
     this.#runtime = runtime;
@@ -45,9 +50,9 @@ export class ConnectionRace {
     this.#timer.setDelay(delayMillis);
   }
 
-  /** Gives the next attempt a longer lead, because any other gateway would need the upload from its start. */
-  prepareUploadResume(): void {
-    this.#resumesUpload = true;
+  /** Lets the next attempt run alone for `staggerMillis`, unless it fails. */
+  extendNextStagger(staggerMillis: number): void {
+    this.#nextMinStaggerMillis = staggerMillis;
   }
 
   startAttempt(): void {
@@ -64,10 +69,8 @@ export class ConnectionRace {
     if (connection === null) return;
     if (isPrimary) this.#primaryAttempt = connection;
     this.attempts = [...this.attempts, connection];
-    const staggerMillis = this.#resumesUpload
-      ? UPLOAD_STAGGER_MILLIS
-      : Math.max(MIN_STAGGER_MILLIS, Math.min(2 * this.#handshakeMillis, MAX_STAGGER_MILLIS));
-    this.#resumesUpload = false;
+    const staggerMillis = Math.max(this.#nextMinStaggerMillis, Math.min(2 * this.#handshakeMillis, MAX_STAGGER_MILLIS));
+    this.#nextMinStaggerMillis = MIN_STAGGER_MILLIS;
     this.scheduleAttempt(
       Math.max(staggerMillis * (1 + this.#runtime.drawFraction() / 4), this.#handler.drawBackoffMillis()),
     );
@@ -102,7 +105,7 @@ export class ConnectionRace {
     this.#timer.cancel();
     for (const attempt of this.attempts) attempt.close();
     this.attempts = [];
-    this.#resumesUpload = false;
+    this.#nextMinStaggerMillis = MIN_STAGGER_MILLIS;
     this.candidate = null;
   }
 }

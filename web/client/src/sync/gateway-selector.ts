@@ -60,6 +60,11 @@ export class GatewaySelector {
     return this.attemptCount > Math.max(MIN_ATTEMPTS_BEFORE_LAST_RESORT, this.#urls.length);
   }
 
+  /** Whether the next attempt to leave goes to a gateway that a route has listed. */
+  get hasUntriedFallback(): boolean {
+    return this.#routes.some((route) => route !== this.#currentUrl && !this.#triedUrls.includes(route));
+  }
+
   getRouteKey(url: string): number {
     return url === this.#preferredUrl ? this.#preferredKey : 0;
   }

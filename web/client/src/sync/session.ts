@@ -91,6 +91,10 @@ export class Session implements StreamListener {
     return { clientId, generation, seq, resumeToken, acceptsSnapshot, download: this.#download };
   }
 
+  hasPendingEdits(): boolean {
+    return this.#state.pendingEdits.length > 0;
+  }
+
   getUnfinishedUpload(): Upload | null {
     return this.sender.unfinishedUpload;
   }

@@ -7,7 +7,7 @@ import type { Settings } from "../settings.js";
 import { getBackoffMillis } from "../util/random.js";
 import { Timer } from "../util/timer.js";
 import { Connection, type ConnectionListener } from "./connection.js";
-import { ConnectionRace, type RaceHandler } from "./connection-race.js";
+import { ConnectionRace, FALLBACK_STAGGER_MILLIS, UPLOAD_STAGGER_MILLIS, type RaceHandler } from "./connection-race.js";
 import { GatewayProbe, type ProbeHandler } from "./gateway-probe.js";
 import { GatewaySelector, type Reason } from "./gateway-selector.js";
 import type { InboxHandler } from "./inbox.js";
@@ -21,6 +21,7 @@ export interface StreamListener extends InboxHandler {
   /** Null until the document has been loaded. */
   readonly user: string | null;
   createOpenRequest(): OpenRequest;
+  hasPendingEdits(): boolean;
   getUnfinishedUpload(): Upload | null;
   /** A connection, or an attempt to open one, has failed. The stream will retry. */
   handleConnectionLoss(error: LatticeError): void;
@@ -198,8 +199,13 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
       this.#refreshTimer.cancel();
       // That gateway holds the start of the upload.
       const keepsGateway = isLinkFailure && this.#listener.getUnfinishedUpload()?.isPartlyConfirmed;
+      const startsRace = !this.#isLeaving && this.#reason !== "compare";
       this.#requireConnection(keepsGateway ? "reconnect" : "leave", retryAfterMillis);
-      if (keepsGateway && this.#reason === "reconnect") this.#race.prepareUploadResume();
+      if (keepsGateway && this.#reason === "reconnect") {
+        this.#race.extendNextStagger(UPLOAD_STAGGER_MILLIS);
+      } else if (startsRace && !this.#listener.hasPendingEdits() && this.#selector.hasUntriedFallback) {
+        this.#race.extendNextStagger(FALLBACK_STAGGER_MILLIS);
+      }
       this.#listener.handleConnectionLoss(error);
     } else if (this.#race.attempts.includes(connection)) {
       this.#handleAttemptFailure(connection, error, retryAfterMillis);

@@ -9,6 +9,7 @@ import {
   recordEvents,
   useFakeTimers,
 } from "../support/fake-cluster.js";
+import { FakeConnection } from "../support/fake-gateway.js";
 import { encodeEdits } from "../support/server-encoding.js";
 
 useFakeTimers();
@@ -164,6 +165,36 @@ describe("reconnecting", () => {
     expect(statuses).toEqual(["saving", "saved"]);
     expect(cluster.getConnection(document).url).not.toBe(silent.url);
   });
+
+  it.each([
+    { hasRoute: true, hasPendingEdit: false, minMillis: 1500, maxMillis: 1875 },
+    { hasRoute: true, hasPendingEdit: true, minMillis: 250, maxMillis: 313 },
+    { hasRoute: false, hasPendingEdit: false, minMillis: 250, maxMillis: 313 },
+  ])(
+    "starts a second attempt after $minMillis ms with hasRoute=$hasRoute and hasPendingEdit=$hasPendingEdit",
+    async ({ hasRoute, hasPendingEdit, minMillis, maxMillis }) => {
+      const cluster = new FakeCluster("\n");
+      const document = await cluster.openDocument();
+      const connection = cluster.getConnection(document);
+      const fallbackUrl = `http://gateway-${connection.url.includes("gateway-1") ? 2 : 1}.test`;
+      const route = new ByteWriter().writeBoolean(false).writeVarint(2);
+      route.writeString(`http://${new URL(connection.url).host}`).writeString(fallbackUrl);
+      if (hasRoute) connection.sendMessage(32, route.writeVarint(5).writeBoolean(false));
+      await advanceTime(600);
+      const attemptTimes: number[] = [];
+      vi.spyOn(cluster, "openSocket").mockImplementation((url) => {
+        attemptTimes.push(Date.now());
+        return new FakeConnection(cluster, url, { handleOpen() {}, handleFrame() {}, handleClose() {} });
+      });
+
+      connection.disconnect();
+      if (hasPendingEdit) void document.submit(insertAt(0, "A"));
+      await advanceTime(2000);
+
+      expect(attemptTimes[1]! - attemptTimes[0]!).toBeGreaterThanOrEqual(minMillis);
+      expect(attemptTimes[1]! - attemptTimes[0]!).toBeLessThanOrEqual(maxMillis);
+    },
+  );
 
   it("refuses a cluster below feature level 4", async () => {
     const cluster = Object.assign(new FakeCluster("\n"), { featureLevel: 3 });

@@ -23,12 +23,18 @@ final class ConnectionRace {
         void onCandidate(GatewayConnection connection);
     }
 
+    /** A handshake can wait behind an upload's window, and any other gateway would need the upload from its start. */
+    static final long UPLOAD_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /**
+     * A route's first fallback is in another zone, so a slow handshake there usually means that it is admitting the other
+     * clients of a failed gateway. Further attempts would multiply that load. See journal/reconnect-storm.md.
+     */
+    static final long FALLBACK_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final long MIN_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** A handshake can wait behind an upload's window, which is about a second of the link's time. */
-    private static final long UPLOAD_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long MIN_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MAX_UPGRADE_TIMEOUT_EXPONENT = 3;
@@ -42,7 +48,7 @@ final class ConnectionRace {
     private @Nullable GatewayConnection candidate;
     private long handshakeNanos = MIN_STAGGER_NANOS;
     private int timeoutCount;
-    private boolean resumesUpload;
+    private long nextMinStaggerNanos = MIN_STAGGER_NANOS;
 
     ConnectionRace(ClientEnvironment environment, String documentId, Handler handler) {
         this.environment = environment;
@@ -62,9 +68,9 @@ final class ConnectionRace {
         timer.scheduleBy(loop.getNanoTime() + delayNanos);
     }
 
-    /** Gives the next attempt a longer lead, because any other gateway would need the upload from its start. */
-    void prepareUploadResume() {
-        resumesUpload = true;
+    /** Lets the next attempt run alone for {@code staggerNanos}, unless it fails. */
+    void extendNextStagger(long staggerNanos) {
+        nextMinStaggerNanos = staggerNanos;
     }
 
     void startAttempt() {
@@ -81,10 +87,8 @@ final class ConnectionRace {
         // Additional attempts give up sooner, so that three silent gateways do not hold every slot for that long.
         attempts.add(new GatewayConnection(
                 environment, url, documentId, attempts.isEmpty() ? timeoutNanos : timeoutNanos / 2, handler));
-        long staggerNanos = resumesUpload
-                ? UPLOAD_STAGGER_NANOS
-                : Math.max(MIN_STAGGER_NANOS, Math.min(2 * handshakeNanos, MAX_STAGGER_NANOS));
-        resumesUpload = false;
+        long staggerNanos = Math.max(nextMinStaggerNanos, Math.min(2 * handshakeNanos, MAX_STAGGER_NANOS));
+        nextMinStaggerNanos = MIN_STAGGER_NANOS;
         scheduleAttempt(
                 Math.max(staggerNanos + loop.getRandom().nextLong(staggerNanos / 4), handler.drawBackoffNanos()));
     }
@@ -122,7 +126,7 @@ final class ConnectionRace {
         timer.cancel();
         attempts.forEach(GatewayConnection::close);
         attempts.clear();
-        resumesUpload = false;
+        nextMinStaggerNanos = MIN_STAGGER_NANOS;
         candidate = null;
     }
 }

@@ -452,6 +452,11 @@ public final class DocumentClient {
         }
 
         @Override
+        public boolean hasPendingEdits() {
+            return getPendingEditCount() > 0;
+        }
+
+        @Override
         public boolean isUploading() {
             return sender.isUploading();
         }

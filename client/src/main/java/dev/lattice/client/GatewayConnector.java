@@ -36,6 +36,8 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
 
         void onConnectionFailure(String cause);
 
+        boolean hasPendingEdits();
+
         boolean isUploading();
 
         /** Returns whether the active connection's gateway holds bytes that another would have to receive again. */
@@ -280,9 +282,12 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
         if (connection == active) {
             clearAttemptsIfStable();
             active = null;
+            boolean startsRace = !isLeaving() && reason != Reason.COMPARE;
             requireConnection(keepsGateway ? Reason.RECONNECT : Reason.LEAVE, minDelayNanos);
             if (keepsGateway && reason == Reason.RECONNECT) {
-                race.prepareUploadResume();
+                race.extendNextStagger(ConnectionRace.UPLOAD_STAGGER_NANOS);
+            } else if (startsRace && !handler.hasPendingEdits() && selector.hasUntriedFallback()) {
+                race.extendNextStagger(ConnectionRace.FALLBACK_STAGGER_NANOS);
             }
             handler.onDisconnected();
         } else if (reason == Reason.RETURN) {

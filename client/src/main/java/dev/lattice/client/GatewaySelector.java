@@ -95,6 +95,11 @@ final class GatewaySelector {
         return attemptCount;
     }
 
+    /** Returns whether the next attempt to leave goes to a gateway that a route has listed. */
+    boolean hasUntriedFallback() {
+        return routes.stream().anyMatch(route -> !route.equals(currentUrl) && !triedUrls.contains(route));
+    }
+
     int getRouteKey(URI url) {
         return url.equals(preferredUrl) ? preferredKey : 0;
     }

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientConnectionTest {
@@ -178,6 +179,29 @@ class ClientConnectionTest {
 
         assertThat(socket.gatewayUrl).isEqualTo(GATEWAYS.get(2));
         assertThat(Duration.ofNanos(socket.connectNanos - startNanos)).isLessThan(Duration.ofMillis(1050));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, 1500, 1875", "true, true, 250, 313", "false, false, 250, 313"})
+    void delaysSecondAttemptOnlyForRoutedClientWithoutPendingEdits(
+            boolean hasRoute, boolean hasPendingEdit, long minStaggerMillis, long maxStaggerMillis) {
+        FakeSocket first = fixture.openDocument("\n");
+        if (hasRoute) {
+            first.deliverMessages(
+                    new ServerMessage.Route(false, List.of("http://gateway-1", "http://gateway-3"), 5, false));
+        }
+        fixture.advanceWithHeartbeats(2000);
+        if (hasPendingEdit) {
+            fixture.submit(Delta.insertAt(0, "A"));
+        }
+        fixture.transport.frozenGateways.addAll(GATEWAYS);
+
+        first.listener.onClose("Connection reset");
+        fixture.advanceMillis(2000);
+
+        List<FakeSocket> sockets = fixture.transport.sockets;
+        assertThat(TimeUnit.NANOSECONDS.toMillis(sockets.get(2).connectNanos - sockets.get(1).connectNanos))
+                .isBetween(minStaggerMillis, maxStaggerMillis);
     }
 
     @Test
