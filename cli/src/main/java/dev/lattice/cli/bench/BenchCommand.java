@@ -100,7 +100,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Event loops per generator. Default: 8, more for large rooms, at most one per core.")
+            description = "Event loops per generator. Default: 8, more for large rooms, at most one per core. "
+                    + "Idle connections get as many again.")
     private @Nullable Integer threadCount;
 
     @Option(

@@ -40,7 +40,8 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Event loops. Default: 8, more for large rooms, at most one per core.")
+            description = "Event loops. Default: 8, more for large rooms, at most one per core. "
+                    + "Idle connections get as many again.")
     private @Nullable Integer threadCount;
 
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "A new file for the result.")

@@ -40,7 +40,8 @@ final class JoinCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Event loops. Default: 8, more for large rooms, at most one per core.")
+            description = "Event loops. Default: 8, more for large rooms, at most one per core. "
+                    + "Idle connections get as many again.")
     private @Nullable Integer threadCount;
 
     @Override

@@ -23,6 +23,7 @@ final class ClientPopulation {
     private final RunPlan plan;
     private final int generatorIndex;
     private final List<GeneratorLoop> loops;
+    private final int typingLoopCount;
     private final SplittableRandom random;
     private final List<ActiveDocument> activeDocuments;
     private final List<Visitors> visitors;
@@ -37,7 +38,13 @@ final class ClientPopulation {
     private int clientCount;
     private int activeClientCount;
 
-    ClientPopulation(RunPlan plan, int generatorIndex, List<GeneratorLoop> loops, SplittableRandom random) {
+    /**
+     * @param typingLoopCount how many of the first {@code loops} run typists and their readers. The others run the
+     *     {@link Visitors}, whose handshakes and snapshots would delay keystrokes that real users type on other machines
+     */
+    ClientPopulation(
+            RunPlan plan, int generatorIndex, List<GeneratorLoop> loops, int typingLoopCount, SplittableRandom random) {
+        this.typingLoopCount = typingLoopCount;
         this.plan = plan;
         this.generatorIndex = generatorIndex;
         this.loops = loops;
@@ -46,6 +53,7 @@ final class ClientPopulation {
                 .map(share -> new ActiveDocument(share, this::createUser))
                 .toList();
         visitors = loops.stream()
+                .skip(typingLoopCount)
                 .map(loop -> new Visitors(loop, activeDocuments, this::createUser))
                 .toList();
         clockStarts =
@@ -92,8 +100,8 @@ final class ClientPopulation {
             }
         }
         for (int index = 0; index < plan.countIdleConnections(generatorIndex); index++) {
-            Visitors loopVisitors = visitors.get(clientCount % loops.size());
-            scheduleOpen(getNextLoop(), loop -> loopVisitors.createIdleClient(), loopVisitors::scheduleReplacement);
+            Visitors loopVisitors = visitors.get(clientCount % visitors.size());
+            scheduleOpen(loopVisitors.loop, loop -> loopVisitors.createIdleClient(), loopVisitors::scheduleReplacement);
         }
         if (plan.workload().browser() && generatorIndex == 0) {
             processes.add(new BrowserProcess(getNextLoop(), openedCount::incrementAndGet));
@@ -121,7 +129,9 @@ final class ClientPopulation {
                 clockStart.complete(true);
             });
         }
-        loops.get(0).execute(() -> visitors.get(0).scheduleColdOpens(generatorIndex));
+        if (!visitors.isEmpty()) {
+            visitors.get(0).loop.execute(() -> visitors.get(0).scheduleColdOpens(generatorIndex));
+        }
     }
 
     /** Consecutive processes alternate between the builds, and clients are dealt to them in turn. */
@@ -135,7 +145,7 @@ final class ClientPopulation {
         for (int index = 0;
                 index * sdk.clientsPerProcess() < sdkClientCount || (index > 0 && index % builds.size() != 0);
                 index++) {
-            var process = new SdkProcess(loops.get(index % loops.size()), builds.get(index % builds.size()));
+            var process = new SdkProcess(loops.get(index % typingLoopCount), builds.get(index % builds.size()));
             sdkProcesses.add(process);
             processes.add(process);
         }
@@ -186,7 +196,7 @@ final class ClientPopulation {
     }
 
     private GeneratorLoop getNextLoop() {
-        return loops.get(clientCount % loops.size());
+        return loops.get(clientCount % typingLoopCount);
     }
 
     private <T extends LoadClient> void scheduleOpen(

@@ -86,7 +86,8 @@ final class GeneratorLoop implements AutoCloseable {
             LOGGER.error("A simulated client failed on thread={}", thread.getName(), failure);
             violations.add(Check.CLIENT_ERRORS, "A simulated client threw " + failure);
         }));
-        transport = new CountingTransport(new WebSocketTransport(loop, sslContext), this::countIfMeasured);
+        var sockets = new WebSocketTransport(loop, sslContext);
+        transport = (url, documentId, listener) -> new MeasuredConnection(this, sockets, url, documentId, listener);
         measuredStartNanos = plan.workload().warmupSeconds() * SECOND_NANOS;
         stopNanos = plan.workload().computeStopSecond() * SECOND_NANOS;
     }
@@ -158,6 +159,19 @@ final class GeneratorLoop implements AutoCloseable {
 
     void recordLag(long scheduledNanos) {
         lagTimeline.recordLatency(RunClock.convertToSecond(scheduledNanos), getElapsedNanos() - scheduledNanos);
+    }
+
+    /** Records the time since {@code startNanos}, unless that precedes the start of typing. */
+    void recordDuration(String timelineName, long startNanos) {
+        if (startNanos >= 0) {
+            measurements
+                    .getTimeline(timelineName)
+                    .recordLatency(RunClock.convertToSecond(startNanos), getElapsedNanos() - startNanos);
+        }
+    }
+
+    void countIfMeasured(Counter counter) {
+        measurements.addCount(counter, isMeasured(getElapsedNanos()) ? 1 : 0);
     }
 
     void countEntry(long elapsedNanos, boolean isOwn, Supplier<String> getAuthor) {
@@ -242,15 +256,16 @@ final class GeneratorLoop implements AutoCloseable {
         }
     }
 
-    private void countIfMeasured(Counter counter) {
-        measurements.addCount(counter, isMeasured(getElapsedNanos()) ? 1 : 0);
-    }
-
     /** Shows the lag of a loop that has no typists too, since it delays deliveries and opens. */
     private void probeLag(long scheduledNanos) {
         scheduleDuringTyping(scheduledNanos, () -> {
-            recordLag(scheduledNanos);
-            probeLag(scheduledNanos + LAG_PROBE_INTERVAL_NANOS);
+            // With one probe per turn, turns longer than the interval would add up to a lag that no task has had.
+            long dueNanos = scheduledNanos;
+            do {
+                recordLag(dueNanos);
+                dueNanos += LAG_PROBE_INTERVAL_NANOS;
+            } while (dueNanos <= getElapsedNanos() && dueNanos < stopNanos);
+            probeLag(dueNanos);
         });
     }
 }

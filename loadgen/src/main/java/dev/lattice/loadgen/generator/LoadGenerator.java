@@ -61,7 +61,10 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<GeneratorLoop> loops = new ArrayList<>();
     private final ClientPopulation population;
 
-    /** @param threadCount of event loops; null for 8, or more for large rooms, but at most one per core */
+    /**
+     * @param threadCount of event loops for typists and their readers; null for 8, or more for large rooms, but at most one
+     *     per core. Idle connections and cold opens get as many again
+     */
     public LoadGenerator(
             RunPlan plan, int generatorIndex, Target target, @Nullable Integer threadCount, Consumer<String> progress)
             throws IOException {
@@ -82,10 +85,12 @@ public final class LoadGenerator implements AutoCloseable {
         SslContext sslContext = target.createSslContext();
         SplittableRandom random = plan.createRandom(generatorIndex);
         SplittableRandom populationRandom = random.split();
-        for (int index = 0; index < loopCount; index++) {
+        boolean hasVisitors =
+                workload.idle().connections() > 0 || workload.idle().coldOpensPerSecond() > 0;
+        for (int index = 0; index < (hasVisitors ? 2 : 1) * loopCount; index++) {
             loops.add(new GeneratorLoop("generator-" + index, plan, target, sslContext, random.split(), violations));
         }
-        population = new ClientPopulation(plan, generatorIndex, loops, populationRandom);
+        population = new ClientPopulation(plan, generatorIndex, loops, loopCount, populationRandom);
     }
 
     /** Creates the documents that this generator types in, and starts connecting. */

@@ -1,7 +1,6 @@
 package dev.lattice.loadgen.generator;
 
 import dev.lattice.loadgen.measure.Measurements;
-import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.workload.Workload;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,7 +11,8 @@ final class Visitors {
     /** With this exponent, a tenth of the stored documents gets almost half of the opens. */
     private static final double POPULARITY_EXPONENT = 3;
 
-    private final GeneratorLoop loop;
+    final GeneratorLoop loop;
+
     private final Workload workload;
     private final List<ActiveDocument> activeDocuments;
     private final Supplier<String> createUser;
@@ -43,7 +43,7 @@ final class Visitors {
                     && loop.random.nextDouble() < workload.idle().activeShare();
             SimulatedClient successor = joinsTypists ? createActiveReader() : createIdleClient();
             successor.open(() -> {
-                recordOpen(Measurements.OPEN, scheduledNanos);
+                loop.recordDuration(Measurements.OPEN, scheduledNanos);
                 scheduleReplacement(successor);
             });
         });
@@ -63,7 +63,7 @@ final class Visitors {
             loop.scheduleDuringTyping(scheduledNanos, () -> {
                 var client = new SimulatedClient(loop, createUser.get(), documentId, List.of(), true);
                 client.open(() -> {
-                    recordOpen(Measurements.COLD_OPEN, scheduledNanos);
+                    loop.recordDuration(Measurements.COLD_OPEN, scheduledNanos);
                     loop.closeClient(client, false);
                 });
             });
@@ -79,11 +79,5 @@ final class Visitors {
     private SimulatedClient createClient(String documentId) {
         return new SimulatedClient(
                 loop, createUser.get(), documentId, List.of(), loop.random.nextDouble() < workload.fullCopyShare());
-    }
-
-    private void recordOpen(String timelineName, long scheduledNanos) {
-        loop.measurements
-                .getTimeline(timelineName)
-                .recordLatency(RunClock.convertToSecond(scheduledNanos), loop.getElapsedNanos() - scheduledNanos);
     }
 }

@@ -25,6 +25,14 @@ public final class Measurements {
     /** From a lost connection until the client is current again. */
     public static final String RESUME = "resume";
 
+    /** From the start of a Java client's connection attempt until its WebSocket upgrade. */
+    public static final String HANDSHAKE = "handshake";
+
+    public static final String OPEN_ANSWER = "OPEN to OPENED";
+
+    /** How long a connection lasted that was closed without an OPENED. */
+    public static final String ABANDONED_ATTEMPT = "abandoned attempt";
+
     public static final String BROWSER = "browser";
 
     /** From another client's scheduled keystroke until the browser has painted it. */

@@ -109,6 +109,9 @@ final class LatencyAnalysis {
         operations.add(summarizeTimeline(Measurements.OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.COLD_OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.RESUME, this::isMeasured));
+        operations.add(summarizeTimeline(Measurements.HANDSHAKE, this::isMeasured));
+        operations.add(summarizeTimeline(Measurements.OPEN_ANSWER, this::isMeasured));
+        operations.add(summarizeTimeline(Measurements.ABANDONED_ATTEMPT, this::isMeasured));
         operations.add(summarizeTimeline(Measurements.BARE_ROUND_TRIP, this::isSteady));
         operations.add(summarizeTimeline(Measurements.GENERATOR_LAG, this::isMeasured));
         operations.removeIf(operation -> operation.steadyState().count() == 0);
