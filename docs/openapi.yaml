@@ -742,6 +742,7 @@ paths:
     post:
       operationId: freezeDocument
       summary: Freezes the document permanently if seq is its current version. Safe to repeat.
+      description: A document that is already frozen is checked for suggestions and conflicts too.
       x-required-role: admin
       parameters:
         - $ref: "#/components/parameters/IfMatch"

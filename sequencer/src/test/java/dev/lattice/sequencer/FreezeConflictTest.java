@@ -52,6 +52,20 @@ class FreezeConflictTest {
         assertThat(fixture.call(createAcceptingFreeze(secondId))).isInstanceOf(DocumentResponse.Frozen.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAFreezeOfAVersionThatWasFrozenWithItsConflict(boolean failsOver) {
+        var fixture = ConflictFixture.createWithConflict(Channel.DECLARED_STREAM);
+        var acceptingFreeze = createAcceptingFreeze(fixture.getOnlyConflict().id());
+        DocumentResponse frozen = fixture.call(acceptingFreeze);
+        if (failsOver) {
+            fixture.failOver();
+        }
+
+        assertThat(getErrorCode(fixture.freezeDocument(3))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+        assertThat(fixture.call(acceptingFreeze)).isEqualTo(frozen).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
     /** The mark waits for the first round, or for the interval after a round. */
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 0", "true, 30"})

@@ -8,6 +8,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,21 @@ class SuggestionTest {
         }
 
         assertThat(fixture.freezeDocument(0)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAFreezeOfAVersionThatWasFrozenWithItsSuggestions(boolean failsOver) {
+        var fixture = new ConflictFixture("Pay");
+        fixture.saveEdit("suggester", 1, SUGGESTION, References.NONE);
+        var ignoringFreeze = new DocumentRequest.Freeze("admin", 2, true, "", List.of(), true);
+        DocumentResponse frozen = fixture.call(ignoringFreeze);
+        if (failsOver) {
+            fixture.failOver();
+        }
+
+        assertThat(getErrorCode(fixture.freezeDocument(2))).isEqualTo(ErrorCode.OPEN_SUGGESTIONS);
+        assertThat(fixture.call(ignoringFreeze)).isEqualTo(frozen).isInstanceOf(DocumentResponse.Frozen.class);
     }
 
     @ParameterizedTest

@@ -83,8 +83,6 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
         } else if (request.seq() != 0 && request.seq() < assignedSeq) {
             // The later edits may yet be lost in a failover, and their numbers must not be revealed before they commit.
             awaitCommit(() -> refuseFreeze(request.seq(), assignedSeq));
-        } else if (document.isFreezeAppended()) {
-            awaitCommit(this::readFreeze);
         } else if (!request.ignoresSuggestions() && checkedSeq != assignedSeq) {
             checkSuggestions(assignedSeq, () -> freezeDocument(request, assignedSeq));
         } else if (request.refusesConflicts()) {
@@ -98,6 +96,10 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                     request.ignoresSuggestions());
             new ConflictRequest(context, document, respond)
                     .awaitFreeze(request, () -> freezeDocument(unchecked, checkedSeq));
+        } else if (document.isFreezeAppended()) {
+            // This follows the checks, because the request that froze the document may have ignored what this one does
+            // not.
+            awaitCommit(this::readFreeze);
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
