@@ -119,6 +119,79 @@ it("marks a replacement that is accepted and rejected at once", async () => {
   expect((await scenario.readOutcome()).marks).toHaveLength(1);
 });
 
+it.for([
+  ["is [|not ]liable", "accept"],
+  ["is [|not ]liable", "reject"],
+  ["The [seller |]is", "accept"],
+  ["The [seller |]is", "reject"],
+] as const)("marks %j if the opposite decision follows an %s, and offers the text", async ([change, first]) => {
+  const scenario = await Scenario.open(CONTRACT);
+  const { alice, bob, carol } = scenario;
+  void suggest(carol, change);
+  await scenario.settle();
+  const suggestedText = carol.getText();
+
+  (first === "accept" ? alice : bob).acceptSuggestions();
+  (first === "accept" ? bob : alice).rejectSuggestions();
+
+  expect((await scenario.readOutcome()).marks).toHaveLength(1);
+  const { id, wordings } = alice.getConflicts()[0]!;
+  const wordingIndex = wordings.findIndex(({ text }) => /not|seller/.test(text));
+  alice.resolveConflict(id, wordingIndex);
+  expect(await scenario.readOutcome()).toEqual({ text: suggestedText, marks: [] });
+});
+
+it("marks the acceptance of a deletion that had only just appeared", async () => {
+  const scenario = await Scenario.open(CONTRACT);
+  void suggest(scenario.bob, "The [seller |]is");
+  await scenario.cluster.advanceTime(500);
+
+  scenario.alice.acceptSuggestions();
+
+  expect((await scenario.readOutcome()).marks).toHaveLength(1);
+});
+
+it.for([
+  ["suggester", "acceptance"],
+  ["suggester", "change"],
+  ["editor", "acceptance"],
+  ["editor", "change"],
+])("accepts no unreviewed link of a concurrent %s if the %s is logged first", async ([role, first]) => {
+  const scenario = await Scenario.open(CONTRACT);
+  const { alice, carol } = scenario;
+  const author = role === "editor" ? scenario.bob : await openAsSuggester(scenario);
+  const suggestLink = (link: string) => void author.suggest(new Delta().retain(4).retain(3, { link }));
+  suggestLink("https://example.com/reviewed");
+  await scenario.settle();
+
+  const late = first === "change" ? alice : author;
+  late.disconnect();
+  suggestLink("https://example.com/unreviewed");
+  alice.acceptSuggestions();
+  await scenario.settle();
+  late.reconnect();
+
+  const { marks } = await scenario.readOutcome();
+  const isMarked = role === "editor" && first === "acceptance";
+  expect(marks).toEqual(isMarked ? ["250"] : []);
+  expect(carol.getSuggestions().map(({ formats }) => formats)).toEqual(
+    isMarked ? [] : [{ link: "https://example.com/unreviewed" }],
+  );
+});
+
+it.for(["300", "500", "300 500"])("ends the mark of two concurrent replacements by rejecting %s", async (texts) => {
+  const scenario = await Scenario.open(CONTRACT);
+  void suggest(scenario.alice, "[250|300]");
+  void suggest(scenario.bob, "[250|500]");
+  await scenario.settle();
+  expect((await scenario.readOutcome()).marks).toHaveLength(1);
+  const rejected = scenario.carol.getSuggestions().filter(({ insertedText }) => texts.includes(insertedText));
+
+  scenario.carol.rejectSuggestions(rejected.map(({ id }) => id));
+
+  expect((await scenario.readOutcome()).marks).toEqual([]);
+});
+
 it("does not mark a suggestion that two users accept at once", async () => {
   const scenario = await Scenario.open(CONTRACT);
   void suggest(scenario.carol, "[250|300]");

@@ -35,14 +35,21 @@ final class CollisionRules {
 
     private final Window window;
     private final Disputes disputes;
+    private final SuggestionRules suggestions;
 
-    CollisionRules(Window window, Disputes disputes) {
+    CollisionRules(Window window, Disputes disputes, SuggestionRules suggestions) {
         this.window = window;
         this.disputes = disputes;
+        this.suggestions = suggestions;
     }
 
     /** Returns how far from its logged changes {@code hunk} may have disputed text without a fault. */
     int addDisputes(Hunk hunk, Collisions found, boolean isScreenKnown) {
+        return disputes.runWithExemption(
+                () -> suggestions.selectUnaffected(hunk, found), () -> checkHunk(hunk, found, isScreenKnown));
+    }
+
+    private int checkHunk(Hunk hunk, Collisions found, boolean isScreenKnown) {
         List<Party> allParties = List.of(hunk.toParty());
         List<Collision> adjacentRivals = new ArrayList<>();
         boolean losesOwnText = hunk.hasLostNeighbor;
@@ -55,6 +62,8 @@ final class CollisionRules {
             }
             if (!hunk.formatted.isEmpty() || !rival.formatted.isEmpty()) {
                 boolean isFormat = !hunk.formatted.isEmpty();
+                disputes.addDispute(
+                        suggestions.selectUnreviewed(hunk, rival, collision.shared()), LOST_CHANGE, false, parties);
                 disputeFormat(
                         isFormat ? hunk : rival,
                         isFormat ? rival : hunk,
@@ -177,6 +186,10 @@ final class CollisionRules {
         if (mayBeMove(other) && other.inserted.isEmpty()) {
             disputeSuccessors(removed, parties);
         }
+        disputeLostDecision(format, other, suggestions.selectLostText(format, other, shared), parties);
+        if (SuggestionRules.isSuggestion(format.format)) {
+            return;
+        }
         // A bookmark names its line, whichever of the line's text has it.
         boolean isBookmark =
                 format.format.toMap().keySet().stream().allMatch(key -> key.startsWith(Layout.BOOKMARK_PREFIX));
@@ -193,9 +206,26 @@ final class CollisionRules {
                 lacksFormat ? other.inserted : shared.intersect(other.inserted), LOST_CHANGE, false, parties);
     }
 
+    /** Disputes the text around {@code lost}, which {@code deletion} has removed, and which {@code format} names. */
+    private void disputeLostDecision(Hunk format, Hunk deletion, IdList lost, List<Party> parties) {
+        if (lost.isEmpty()) {
+            return;
+        }
+        // Unlike the neighbors, the rest of an accepted insertion cannot be a suggester's to delete.
+        IdList rest = format.formatted.slice(
+                format.formatted.indexOf(lost.getFirstId()) - 1, format.formatted.indexOf(lost.getLastId()) + 2);
+        disputeText(deletion, rest.subtract(deletion.neighbors), deletion.neighbors, LOST_CHANGE, parties);
+        if (window.selectPresent(deletion.neighbors).isEmpty()) {
+            disputeSuccessors(lost, parties);
+        }
+    }
+
     /** Returns whether {@code hunk} overrides a format on its screen that its author has not seen, as the undo of an equal format does. */
     private static boolean revertsFormat(Hunk hunk, Hunk rival) {
         if (hunk.format.isEmpty() || rival.format.isEmpty() || rival.getEdit().seq > hunk.action.screenSeq()) {
+            return false;
+        }
+        if (SuggestionRules.isSuggestion(hunk.format) && SuggestionRules.isSuggestion(rival.format)) {
             return false;
         }
         Map<String, @Nullable Object> rivalValues = rival.format.toMap();

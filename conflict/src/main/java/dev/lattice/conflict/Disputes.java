@@ -2,7 +2,9 @@ package dev.lattice.conflict;
 
 import dev.lattice.conflict.Identities.Repetition;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The disputed characters of a window, present or not. */
@@ -17,6 +19,9 @@ final class Disputes {
 
     /** For a character that was copied, the ID of its last copy minus its own. */
     private final IdMap<Long> copyOffsets;
+
+    /** Returns the characters that {@link #addDispute} leaves out. */
+    private Supplier<IdList> exemptIds = () -> IdList.EMPTY;
 
     private long labeledSeq;
     private long nextLabel;
@@ -42,8 +47,21 @@ final class Disputes {
         return runs.getRunCount() == 0;
     }
 
-    /** Disputes {@code ids} for the head entry. A copy stands in for a character that is deleted. */
-    void addDispute(IdList ids, int faults, boolean isSeparator, List<Party> parties) {
+    /** Returns the result of {@code check}, which disputes none of the result of {@code readIds}. That is called at most once. */
+    int runWithExemption(Supplier<IdList> readIds, IntSupplier check) {
+        exemptIds = () -> {
+            IdList ids = readIds.get();
+            exemptIds = () -> ids;
+            return ids;
+        };
+        int result = check.getAsInt();
+        exemptIds = () -> IdList.EMPTY;
+        return result;
+    }
+
+    /** Disputes {@code candidates} for the head entry. A copy stands in for a character that is deleted. */
+    void addDispute(IdList candidates, int faults, boolean isSeparator, List<Party> parties) {
+        IdList ids = candidates.isEmpty() ? candidates : candidates.subtract(exemptIds.get());
         if (ids.isEmpty()) {
             return;
         }

@@ -45,6 +45,7 @@ final class EditChecker {
     private final ActionReader actions;
 
     private final Touches touches;
+    private final SuggestionRules suggestions;
     private final CollisionRules rules;
     private final Dismissals dismissals;
     private final DistantEdits distantEdits;
@@ -60,7 +61,8 @@ final class EditChecker {
         actions = new ActionReader(window);
         moves = new UndeclaredMoves(window, disputes);
         touches = new Touches(window);
-        rules = new CollisionRules(window, disputes);
+        suggestions = new SuggestionRules(window);
+        rules = new CollisionRules(window, disputes, suggestions);
         dismissals = new Dismissals(window, disputes);
         chosenText = new ChosenText(window, disputes);
         distantEdits = new DistantEdits(window, touches);
@@ -99,6 +101,9 @@ final class EditChecker {
         }
         if (identities.unresolvedSeq != Long.MAX_VALUE) {
             unresolvedSeqs.put(edit.seq, identities.unresolvedSeq);
+        }
+        if (mode == Mode.CHECK) {
+            suggestions.readFormatChanges(edit);
         }
         window.finishEdit(edit);
         boolean isLocal = RecentRanges.isLocal(edit.delta, window.content::getText)

@@ -38,7 +38,18 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
     }
 
     public static boolean isMarkKey(String key) {
-        return key.equals(INSERTION_KEY) || key.startsWith(DELETION_PREFIX) || key.startsWith(FORMAT_PREFIX);
+        return findKind(key) != null;
+    }
+
+    /** Returns null unless {@code key} is that of a mark. */
+    public static @Nullable Kind findKind(String key) {
+        if (key.equals(INSERTION_KEY)) {
+            return Kind.INSERTION;
+        }
+        if (key.startsWith(DELETION_PREFIX)) {
+            return Kind.DELETION;
+        }
+        return key.startsWith(FORMAT_PREFIX) ? Kind.FORMAT : null;
     }
 
     /** Returns the marks of {@code attributes} in ascending order of key. It ignores null values. */
