@@ -1,6 +1,7 @@
 // What the role "suggester" permits. The owner enforces the same, in SuggesterRules.java.
 import { Delta, type Attributes } from "../delta/delta.js";
 import { type Edit, getOpLength, type RangeReader } from "../delta/edit.js";
+import { createSeparators } from "./cell-separation.js";
 import {
   applyChange,
   isInsertedBy,
@@ -13,7 +14,7 @@ import {
 /** Returns whether rejecting the suggestions of `user` gives the same content after `edit` as before it. */
 export function isSuggesterEdit(edit: Edit, readBase: RangeReader, user: string): boolean {
   let index = edit.index;
-  return edit.ops.every((op) => {
+  const isReversible = edit.ops.every((op) => {
     if (op.insert !== undefined) return isOwnInsert(op.attributes, user);
     const start = index;
     index += getOpLength(op);
@@ -21,6 +22,7 @@ export function isSuggesterEdit(edit: Edit, readBase: RangeReader, user: string)
     const change = op.attributes;
     return !change || readBase(start, index).every(({ attributes = {} }) => isOwnFormat(attributes, change, user));
   });
+  return isReversible && createSeparators(edit, readBase, "").ops.length === 0;
 }
 
 function isOwnInsert(attributes: Attributes | undefined, user: string): boolean {

@@ -2,6 +2,7 @@
 import { Delta, type Attributes, type Op } from "../delta/delta.js";
 import { Edit, getOpLength, type RangeReader } from "../delta/edit.js";
 import { createId } from "../layout/ids.js";
+import { createSeparators } from "./cell-separation.js";
 import {
   applyChange,
   createMark,
@@ -26,7 +27,7 @@ export interface TrackedEdit {
  * Returns the edit with which `author` suggests the canonical `delta`. What is already that author's suggestion stays as it is.
  * Formats that another author has suggested are left unchanged.
  *
- * @param readBase reads the content that `delta` applies to, and is called once
+ * @param readBase reads the content that `delta` applies to, and a range that exceeds it up to its end
  * @param id by default, that of the author's suggestion beside the edit's first change, or else a new one
  */
 export function trackEdit(delta: Delta, readBase: RangeReader, author: string, id?: string): TrackedEdit {
@@ -77,7 +78,10 @@ export function trackEdit(delta: Delta, readBase: RangeReader, author: string, i
     }
   }
   flushInserts();
-  return { edit: edit.chop(), correction: correction.chop() };
+  const separators = createSeparators(Edit.fromOps(edit.chop().ops), readBase, tracker.trackInsert().ins as string);
+  return separators.ops.length === 0
+    ? { edit, correction: correction.chop() }
+    : { edit: edit.compose(separators), correction: correction.compose(separators) };
 }
 
 /** `runs` start one code unit before `edit`, if there is one. */

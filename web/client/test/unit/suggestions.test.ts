@@ -4,6 +4,7 @@ import { Edit } from "../../src/delta/edit.js";
 import { Layout } from "../../src/layout/layout.js";
 import { splitLines } from "../../src/layout/lines.js";
 import { listSuggestions } from "../../src/suggestions/listing.js";
+import { getSuggestionId } from "../../src/suggestions/marks.js";
 import { type Decision, resolveSuggestions } from "../../src/suggestions/resolution.js";
 import { isSuggesterEdit } from "../../src/suggestions/suggester-rules.js";
 import { trackEdit } from "../../src/suggestions/tracking.js";
@@ -23,22 +24,46 @@ const isPermitted = (content: Delta, edit: Delta) =>
 const resolveOwn = (content: Delta, decision: Decision) =>
   resolveSuggestions(content.ops, decision, ({ author }) => author === "sam");
 
+/** Returns an edit that inserts cells anywhere, even into a line, changes the cell of a line, or deletes a character. */
+function drawCellEdit(random: RandomEdits, text: string): Delta {
+  const indexes = [...text.matchAll(random.drawItem([/\n/g, /^/gm, /[ -~]/g]))].map(({ index }) => index);
+  const index = Math.min(random.drawItem(indexes), text.length - 1);
+  const drawCell = () => ({
+    cell: random.drawItem(["t/0/0", "t/0/2", "t/3/0", "t/3/1", "u/0/0", "t/0/0/v/0/0", null]),
+  });
+  const edit = new Delta().retain(index);
+  const kind = index < text.length - 1 && text[index] === "\n" ? random.drawInteger(4) : 0;
+  if (kind === 2) return edit.delete(1);
+  if (kind === 3) return edit.retain(1, drawCell());
+  for (let count = random.drawInteger(3); count >= 0; count--)
+    edit.insert(random.drawItem(["", "n"])).insert("\n", Delta.AttributeMap.compose({}, drawCell(), false));
+  return edit;
+}
+
 /** Returns a content with suggestions of two authors, and a plain edit of it. */
-function drawCase(seed: number): { content: Delta; edit: Delta } {
+function drawCase(
+  seed: number,
+  editsCells = false,
+): { original: Delta; content: Delta; edit: Delta; random: RandomEdits } {
   const random = new RandomEdits(seed);
-  let content = new Delta()
+  const original = new Delta()
     .insert("Pay 250\n")
     .concat(seed % 3 === 0 ? TABLE : new Delta())
     .insert("now.\n");
+  let content = original;
+  const drawEdit = () =>
+    editsCells && random.drawInteger(2) === 0
+      ? drawCellEdit(random, getText(content))
+      : random.drawEdit(getText(content));
   if (seed % 6 === 0) {
     const row = new Delta().retain(8).insert("\n", { cell: "t/2/0" }).insert("\n", { cell: "t/2/1" });
     content = content.compose(track(content, row, "sam", "row").edit);
   }
   for (let index = 0; index < seed % 5; index++) {
     const author = random.drawItem(["ann", "sam"]);
-    content = content.compose(track(content, random.drawEdit(getText(content)), author, `s${index}`).edit);
+    content = content.compose(track(content, drawEdit(), author, `s${index}`).edit);
   }
-  return { content, edit: random.drawEdit(getText(content)) };
+  return { original, content, edit: drawEdit(), random };
 }
 
 it("tracks an edit so that the rules permit it, and withdrawing leaves the other suggestions", () => {
@@ -53,6 +78,43 @@ it("tracks an edit so that the rules permit it, and withdrawing leaves the other
     expect(result.compose(resolveOwn(result, "withdraw"))).toEqual(content.compose(resolveOwn(content, "withdraw")));
     expect(track(content, tracked.edit, "sam").correction.ops, `seed=${seed}`).toEqual([]);
   }
+});
+
+it("gives the original when an editor rejects the suggestions in any order", () => {
+  for (let seed = 0; seed < 4000; seed++) {
+    const { original, random, edit, content: base } = drawCase(seed, true);
+    const tracked = track(base, edit, "sam", "new");
+    let content = base.compose(tracked.edit);
+    expect([isPermitted(base, tracked.edit), base.compose(edit).compose(tracked.correction)]).toEqual([true, content]);
+    expect(content.compose(resolveSuggestions(content.ops, "reject", () => true)), `seed=${seed}`).toEqual(original);
+
+    for (let count = 0; count < 6 && listSuggestions(content.ops).length > 0; count++) {
+      const { id } = random.drawItem(listSuggestions(content.ops));
+      content = content.compose(resolveSuggestions(content.ops, "reject", (mark) => getSuggestionId(mark) === id));
+    }
+
+    expect(content, `seed=${seed}`).toEqual(original);
+  }
+});
+
+it("permits a suggester to withdraw any one of its suggestions", () => {
+  for (let seed = 0; seed < 2000; seed++) {
+    const { content } = drawCase(seed, true);
+    for (const { id } of listSuggestions(content.ops).filter(({ author }) => author === "sam")) {
+      const edit = resolveSuggestions(content.ops, "withdraw", (mark) => getSuggestionId(mark) === id);
+      expect(isPermitted(content, edit), `seed=${seed}`).toBe(true);
+    }
+  }
+});
+
+it("starts a suggested cell on a line of its own", () => {
+  const content = new Delta().insert("Pay 250\n");
+  const cell = new Delta().retain(4).insert("\n", { cell: "t/0/0", ins: "a:sam" });
+
+  expect(isPermitted(content, cell)).toBe(false);
+  expect(track(content, cell, "sam", "a").edit).toEqual(
+    new Delta().retain(4).insert("\n", { ins: "a:sam" }).concat(cell.slice(4)),
+  );
 });
 
 it("makes one suggestion of adjacent keys, with the deleted text first", () => {
@@ -83,8 +145,8 @@ it("numbers the clauses after a suggested deletion as if it were accepted", () =
 });
 
 it("has the cases that the Java implementation also passes", async () => {
-  const cases = Array.from({ length: 150 }, (_, seed) => {
-    const { content, edit } = drawCase(seed);
+  const cases = Array.from({ length: 300 }, (_, seed) => {
+    const { content, edit } = drawCase(seed, seed >= 150);
     const tracked = track(content, edit, "sam", "new").edit;
     const result = content.compose(tracked);
     return JSON.stringify({

@@ -9,7 +9,9 @@ import { SuggestionOracle } from "../../support/simulation/suggestion-oracle.js"
 useSimulator();
 
 const SEED_COUNT = Number(process.env.LATTICE_SCHEDULE_COUNT ?? 20);
-const SEEDS = Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index);
+/** Each of these has found a fault. */
+const REGRESSION_SEEDS = [1025, 1294, 1361];
+const SEEDS = [...Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index), ...REGRESSION_SEEDS];
 const ROUND_COUNT = 5;
 const ACTIONS_PER_ROUND = 8;
 const FIRST_LETTER = 0x100;
@@ -103,7 +105,7 @@ it.for(SEEDS)("marks each result that no editor has decided in the schedule %i",
   const schedule = new Schedule(seed);
   const { scenario, documents } = await schedule.openCopies();
   const { cluster, carol } = scenario;
-  const oracle = new SuggestionOracle(schedule.original);
+  const oracle = new SuggestionOracle();
 
   for (let round = 0; round < ROUND_COUNT; round++) {
     await schedule.runRound(scenario, documents, oracle);

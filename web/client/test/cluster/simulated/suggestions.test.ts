@@ -192,6 +192,22 @@ it.for(["300", "500", "300 500"])("ends the mark of two concurrent replacements 
   expect((await scenario.readOutcome()).marks).toEqual([]);
 });
 
+it("deletes a rejected row, and marks text that another user types into it meanwhile", async () => {
+  const createRow = (row: number, text: string) =>
+    [0, 1].reduce((cells, column) => cells.insert(text).insert("\n", { cell: `t/${row}/${column}` }), new Delta());
+  const original = createRow(1, "100").insert("\n");
+  const scenario = await Scenario.open(original);
+  const { alice, bob, carol } = scenario;
+  void carol.suggest(createRow(0, ""));
+  await scenario.settle();
+
+  alice.rejectSuggestions();
+  expect(alice.getContents()).toEqual(original);
+  void bob.submit(new Delta().retain(1).insert("5 "));
+
+  await scenario.expectMark("5");
+});
+
 it("does not mark a suggestion that two users accept at once", async () => {
   const scenario = await Scenario.open(CONTRACT);
   void suggest(scenario.carol, "[250|300]");

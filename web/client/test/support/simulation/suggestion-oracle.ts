@@ -23,18 +23,15 @@ function isUndisputed(attributes: Attributes | undefined): attributes is Attribu
 export class SuggestionOracle {
   #content = new Delta();
   #entryCount = 0;
-  /** By character, the formats that it had without a suggestion on the screen of an editor who had just decided. */
-  readonly #reviewedFormats = new Map<string, Set<string>>();
+  /** Each is a character and a value that it had without a suggestion on the screen of an editor who had just decided. */
+  readonly #reviewedFormats = new Set<string>();
   readonly #lastClientIds = new Map<string, string>();
+  /** Each is a character and a key that it has had in the log. */
   readonly #loggedKeys = new Set<string>();
   /** By client and character, the keys of the marks that it had before the client's decisions of this round. */
   readonly #resolvedKeys = new Map<string, string[]>();
   /** By client, the characters whose insertion it has accepted and has not undone in this round. */
   readonly #acceptedInsertions = new Map<string, Set<string>>();
-
-  constructor(original: Delta) {
-    this.recordDecision("", new Delta(), original);
-  }
 
   /** Call with the screens of an editor before and after a decision, an undo or a redo. */
   recordDecision(clientId: string, before: Delta, after: Delta): void {
@@ -49,10 +46,8 @@ export class SuggestionOracle {
     for (const [character, attributes] of characters) {
       const old = oldCharacters.get(character);
       if (old?.ins !== undefined && isUndisputed(attributes)) accepted.add(character);
-      if (!hasKey(attributes, "format:") && (old === undefined || hasKey(old, "format:"))) {
-        const formats = this.#reviewedFormats.get(character) ?? new Set();
-        this.#reviewedFormats.set(character, formats.add(describeFormats(attributes)));
-      }
+      if (old === undefined || describeMarks(old) !== describeMarks(attributes))
+        for (const format of listDirectFormats(attributes)) this.#reviewedFormats.add(character + format);
     }
   }
 
@@ -68,9 +63,11 @@ export class SuggestionOracle {
       for (const [character, attributes] of before) {
         const result = after.get(character);
         if (JSON.stringify(result) === JSON.stringify(attributes)) continue;
-        for (const key of Object.keys(result ?? {})) this.#loggedKeys.add(key);
+        for (const key of Object.keys(result ?? {})) this.#loggedKeys.add(character + key);
         // An editor's suggestion and its acceptance can be composed into one direct edit.
-        const isComposed = this.#resolvedKeys.get(clientId + character)?.some((key) => !this.#loggedKeys.has(key));
+        const isComposed = this.#resolvedKeys
+          .get(clientId + character)
+          ?.some((key) => !this.#loggedKeys.has(character + key));
         const isForeign = !isComposed && this.#lastClientIds.get(character) !== clientId;
         if (result === undefined && attributes.ins !== undefined) deletedInsertions.add(character);
         if (isForeign && result === undefined && isUndisputed(attributes))
@@ -93,12 +90,19 @@ export class SuggestionOracle {
     this.#acceptedInsertions.clear();
     this.#resolvedKeys.clear();
     for (const [character, attributes] of characters) {
-      const formats = describeFormats(attributes);
-      if (changed.has(character) && formats !== "{}" && !hasKey(attributes, "format:"))
-        if (!this.#reviewedFormats.get(character)?.has(formats)) faults.set(character, `has unreviewed ${formats}`);
+      for (const format of changed.has(character) ? listDirectFormats(attributes) : [])
+        if (!this.#reviewedFormats.has(character + format)) faults.set(character, `has the unreviewed ${format}`);
     }
     return faults;
   }
+}
+
+/** Returns the formats of a character that is no suggested insertion, apart from those that a suggestion names. */
+function listDirectFormats(attributes: Attributes): string[] {
+  const marks = Object.entries(attributes).flatMap(([key, value]) => (key.startsWith("format:") ? String(value) : []));
+  return ["bold", "link"]
+    .filter((key) => !attributes.ins && attributes[key] && !marks.some((mark) => mark.includes(`\t${key}\t`)))
+    .map((key) => `${key}=${String(attributes[key])}`);
 }
 
 function describeFormats({ bold, link }: Attributes): string {

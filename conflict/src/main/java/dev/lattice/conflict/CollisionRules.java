@@ -186,7 +186,7 @@ final class CollisionRules {
         if (mayBeMove(other) && other.inserted.isEmpty()) {
             disputeSuccessors(removed, parties);
         }
-        disputeLostDecision(format, other, suggestions.selectLostText(format, other, shared), parties);
+        disputeLostDecision(other, suggestions.selectLostText(format, other, shared), parties);
         if (SuggestionRules.isSuggestion(format.format)) {
             return;
         }
@@ -206,17 +206,11 @@ final class CollisionRules {
                 lacksFormat ? other.inserted : shared.intersect(other.inserted), LOST_CHANGE, false, parties);
     }
 
-    /** Disputes the text around {@code lost}, which {@code deletion} has removed, and which {@code format} names. */
-    private void disputeLostDecision(Hunk format, Hunk deletion, IdList lost, List<Party> parties) {
-        if (lost.isEmpty()) {
-            return;
-        }
-        // Unlike the neighbors, the rest of an accepted insertion cannot be a suggester's to delete.
-        IdList rest = format.formatted.slice(
-                format.formatted.indexOf(lost.getFirstId()) - 1, format.formatted.indexOf(lost.getLastId()) + 2);
-        disputeText(deletion, rest.subtract(deletion.neighbors), deletion.neighbors, LOST_CHANGE, parties);
-        if (window.selectPresent(deletion.neighbors).isEmpty()) {
-            disputeSuccessors(lost, parties);
+    /** Disputes the text around {@code lost}, which {@code deletion} has removed. */
+    private void disputeLostDecision(Hunk deletion, IdList lost, List<Party> parties) {
+        if (!lost.isEmpty()) {
+            IdList anchor = suggestions.findAnchor(listSuccessors(lost).getFirstId());
+            disputeText(deletion, anchor, deletion.neighbors, LOST_CHANGE, parties);
         }
     }
 
@@ -339,6 +333,10 @@ final class CollisionRules {
 
     /** Disputes the next present character after each of {@code ids} that is deleted. */
     private void disputeSuccessors(IdList ids, List<Party> parties) {
+        disputes.addDispute(listSuccessors(ids), LOST_CHANGE, false, parties);
+    }
+
+    private IdList listSuccessors(IdList ids) {
         var successors = new IdList.Builder();
         window.removals.visitRuns(ids, (startId, endId, first) -> {
             long id = startId;
@@ -348,7 +346,7 @@ final class CollisionRules {
             }
             successors.addRun(id, id + 1);
         });
-        disputes.addDispute(successors.build(), LOST_CHANGE, false, parties);
+        return successors.build();
     }
 
     private static boolean mayBeMove(Hunk hunk) {

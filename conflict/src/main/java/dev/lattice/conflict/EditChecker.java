@@ -137,6 +137,10 @@ final class EditChecker {
             }
         }
         dismissals.applyDismissals(action, references.dismissals(), mode == Mode.CHECK);
+        if (!edit.dismissed.isEmpty() && suggestions.isRejection(action)) {
+            // Its result is a wording only by chance, so neither its undo nor a collision disputes the remaining text.
+            edit.dismissed = IdList.EMPTY;
+        }
         if (mode == Mode.CHECK) {
             identities.undoneChoices.forEach(
                     (choice, returned) -> dismissals.revertDismissals(choice, returned.build()));

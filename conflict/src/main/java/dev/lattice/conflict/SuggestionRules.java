@@ -1,5 +1,6 @@
 package dev.lattice.conflict;
 
+import dev.lattice.conflict.ActionReader.DeclaredAction;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
@@ -16,6 +17,8 @@ import java.util.function.Predicate;
  * keeps. A decision is disputed if it applies to something else than its author saw. See journal/suggestion-races.md.
  */
 final class SuggestionRules {
+    private static final int FIRST_RADIUS = 32;
+
     private final Window window;
 
     /** The characters of which the head entry changes a format that none of their suggestions names. */
@@ -23,6 +26,9 @@ final class SuggestionRules {
 
     /** Those on which it accepts a format. */
     private IdList acceptedFormats = IdList.EMPTY;
+
+    /** All characters of the head, once {@link #findAnchor} has read them. */
+    private IdList headIds = IdList.EMPTY;
 
     SuggestionRules(Window window) {
         this.window = window;
@@ -32,6 +38,7 @@ final class SuggestionRules {
     void readFormatChanges(Edit edit) {
         directlyFormatted = IdList.EMPTY;
         acceptedFormats = IdList.EMPTY;
+        headIds = IdList.EMPTY;
         if (edit.delta.getFormattedLength() == 0) {
             return;
         }
@@ -103,6 +110,45 @@ final class SuggestionRules {
         });
     }
 
+    /**
+     * Returns a character near the present {@code id} whose mark no rejection ends: one that is neither a separator nor a suggested
+     * insertion. That is the last one before {@code id} in its line, or else the next one.
+     */
+    IdList findAnchor(long id) {
+        headIds = headIds.isEmpty() ? window.getHead().slice(0, Integer.MAX_VALUE) : headIds;
+        window.work.addUnits(headIds.getRunCount() / 16);
+        int index = Math.max(0, headIds.indexOf(id));
+        int previous = findStableIndex(index, -1);
+        int anchor =
+                previous < 0 || window.content.getText(previous, previous + 1).equals("\n")
+                        ? findStableIndex(index, 1)
+                        : previous;
+        return anchor < 0 ? IdList.fromRun(id, 1) : window.getHead().slice(anchor, anchor + 1);
+    }
+
+    /** Searches from the position {@code origin} in the direction of {@code step}, and returns -1 if it finds no such character. */
+    private int findStableIndex(int origin, int step) {
+        int length = window.content.getLength();
+        for (int radius = FIRST_RADIUS; ; radius *= 2) {
+            int start = step < 0 ? Math.max(0, origin - radius) : origin;
+            int end = step < 0 ? origin : Math.min(length, origin + radius);
+            window.work.addUnits((end - start) / 16);
+            int found = -1;
+            int index = start;
+            for (Component run : window.content.getSlice(start, end).getComponents()) {
+                for (int offset = 0; offset < run.length() && !isInserted(run.attributes()); offset++) {
+                    if (!HunkReader.isSeparator(run.text().charAt(offset)) && (found < 0 || step < 0)) {
+                        found = index + offset;
+                    }
+                }
+                index += run.length();
+            }
+            if (found >= 0 || end - start < radius) {
+                return found;
+            }
+        }
+    }
+
     /** Returns the characters near {@code hunk} that are no suggested insertion, if it and its rivals change only such insertions. */
     IdList selectUnaffected(Hunk hunk, Collisions found) {
         if (hunk.getEdit().seq != window.getHeadSeq()
@@ -120,6 +166,12 @@ final class SuggestionRules {
         }
         // Another client may have deleted all that the hunk deletes, which leaves it no logged change.
         return hunk.loggedChanges.isEmpty() && !hunk.removed.isEmpty() ? hunk.ends : unaffected.build();
+    }
+
+    /** Returns whether {@code declared} deletes suggested insertions, and no other text. */
+    boolean isRejection(DeclaredAction declared) {
+        return !declared.action().removed().isEmpty()
+                && declared.hunks().stream().allMatch(this::changesOnlyInsertions);
     }
 
     private boolean changesOnlyInsertions(Hunk hunk) {

@@ -1,8 +1,9 @@
 package dev.lattice.ot;
 
 /** Reads ranges of a content. */
-@FunctionalInterface
 public interface ContentReader {
+    int getLength();
+
     /** Returns the range as inserts. */
     Delta getSlice(int startIndex, int endIndex);
 }

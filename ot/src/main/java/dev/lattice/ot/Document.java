@@ -100,6 +100,7 @@ public final class Document implements ContentReader {
     }
 
     /** Returns the length in UTF-16 code units, with the final newline. */
+    @Override
     public int getLength() {
         return root.length;
     }

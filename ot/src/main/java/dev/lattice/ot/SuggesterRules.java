@@ -47,6 +47,8 @@ public final class SuggesterRules {
             }
             index += component.length();
         }
+        Delta separators = CellSeparator.createSeparators(edit, base, user);
+        require(separators.isEmpty(), "moves existing text into a new cell", separators.getStartIndex());
     }
 
     private static boolean isOwnInsert(Attributes attributes, String user) {

@@ -1,14 +1,14 @@
 package dev.lattice.ot;
 
 import dev.lattice.ot.InvalidDeltaException.Reason;
+import dev.lattice.ot.KeptNewlines.Line;
 import dev.lattice.ot.SuggestionMark.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the edit that accepts or rejects suggestions. The SDK's resolution.ts implements the same, and both pass
@@ -27,8 +27,6 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
         WITHDRAW
     }
 
-    private record Line(int newlineIndex, String cell, boolean isDeleted, boolean keepsText) {}
-
     private interface PieceVisitor {
         void visitPiece(int index, String text, Attributes attributes);
     }
@@ -36,25 +34,26 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
     /** Returns an empty edit if {@code content} has none of the suggestions. */
     public Delta createEdit(Iterable<Component> content) {
         int length = 0;
-        boolean deletesCell = false;
+        boolean hasCell = false;
+        boolean deletesNewline = false;
         for (Component run : content) {
             length += run.length();
-            deletesCell |= run.attributes().hasValue("cell") && isDeleted(run.attributes());
+            hasCell |= !CellSeparator.getOriginalCell(run.attributes()).isEmpty();
+            deletesNewline |= isDeleted(run.attributes()) && run.text().indexOf('\n') >= 0;
         }
-        Map<Integer, String> keptNewlines =
-                deletesCell && decision != Decision.WITHDRAW ? findKeptNewlines(content) : new HashMap<>();
-        keptNewlines.putIfAbsent(length - 1, "");
+        Map<Integer, Attributes> keptNewlines =
+                hasCell && deletesNewline ? KeptNewlines.findNewlines(listLines(content), decision) : new HashMap<>();
+        keptNewlines.putIfAbsent(length - 1, Attributes.NONE);
         DeltaBuilder edit = Delta.builder();
         visitPieces(content, attributes -> attributes.hasSuggestion(), (index, text, attributes) -> {
-            String removal = keptNewlines.get(index);
-            if (removal == null && isDeleted(attributes)) {
+            Attributes keptChange = keptNewlines.get(index);
+            if (keptChange == null && isDeleted(attributes)) {
                 edit.delete(text.length());
             } else {
                 Attributes resolved = resolveMarks(attributes, text);
                 edit.retain(
                         text.length(),
-                        attributes.computeChange(
-                                removal == null || removal.isEmpty() ? resolved : resolved.with("removed", removal)));
+                        attributes.computeChange(keptChange == null ? resolved : resolved.withAll(keptChange)));
             }
         });
         return edit.build();
@@ -91,59 +90,21 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
         return result;
     }
 
-    /**
-     * Returns, by index, the deleted newlines that must stay because other text would join the next cell, and the value of {@code removed}
-     * that each gets, or an empty string. A whole table without such text is deleted.
-     */
-    private Map<Integer, String> findKeptNewlines(Iterable<Component> content) {
-        List<Line> lines = listLines(content);
-        Set<String> keptPaths = new HashSet<>();
-        for (Line line : lines) {
-            if (!line.isDeleted) {
-                keptPaths.add(line.cell);
-                keptPaths.add(getParentPath(line.cell));
-            }
-            if (!line.isDeleted || line.keepsText) {
-                keptPaths.add(getParentPath(getParentPath(line.cell)));
-            }
-        }
-        Map<Integer, String> keptNewlines = new HashMap<>();
-        String nextCell = "";
-        boolean isNextKept = false;
-        for (int index = lines.size() - 1; index >= 0; index--) {
-            Line line = lines.get(index);
-            String row = getParentPath(line.cell);
-            boolean removesCell =
-                    !line.cell.isEmpty() && !keptPaths.contains(line.cell) && keptPaths.contains(getParentPath(row));
-            boolean separatesText = line.keepsText && (isNextKept || !line.cell.isEmpty());
-            boolean isKept = line.isDeleted && !line.cell.equals(nextCell) && (removesCell || separatesText);
-            if (isKept) {
-                keptNewlines.put(line.newlineIndex, !removesCell ? "" : keptPaths.contains(row) ? "column" : "row");
-            }
-            if (isKept || !line.isDeleted) {
-                nextCell = line.cell;
-                isNextKept = isKept;
-            }
-        }
-        return keptNewlines;
-    }
-
     private List<Line> listLines(Iterable<Component> content) {
         List<Line> lines = new ArrayList<>();
-        boolean[] keepsText = {false};
+        @Nullable String[] textInsertion = {null};
         visitPieces(content, attributes -> true, (index, text, attributes) -> {
-            boolean isNewline = text.equals("\n");
-            if (isNewline) {
+            String insertion = decision == Decision.ACCEPT ? "" : attributes.getString(SuggestionMark.INSERTION_KEY);
+            if (text.equals("\n")) {
                 Schema.requireAtMost(Reason.DOCUMENT_TOO_LARGE, "lineCount", lines.size() + 1L, MAX_LINE_COUNT);
-                lines.add(new Line(index, attributes.getString("cell"), isDeleted(attributes), keepsText[0]));
+                String cell = CellSeparator.getOriginalCell(attributes);
+                lines.add(new Line(index, cell, isDeleted(attributes), insertion, textInsertion[0]));
+                textInsertion[0] = null;
+            } else if (!isDeleted(attributes)) {
+                textInsertion[0] = KeptNewlines.mergeInsertions(textInsertion[0], insertion);
             }
-            keepsText[0] = !isNewline && (keepsText[0] || !isDeleted(attributes));
         });
         return lines;
-    }
-
-    private static String getParentPath(String path) {
-        return path.substring(0, Math.max(0, path.lastIndexOf('/')));
     }
 
     /** Visits the runs of {@code content}. In those that {@code isSplit} selects, each newline is a piece of its own. */

@@ -40,7 +40,9 @@ public record SuggestionTracker(String id, String author) {
             index += component.length();
         }
         inserts.forEach(tracked::append);
-        return tracked.build();
+        Delta result = tracked.build();
+        Delta separators = CellSeparator.createSeparators(result, base, id + ":" + author);
+        return separators.isEmpty() ? result : result.compose(separators);
     }
 
     /** Returns the attributes of inserted text. A copy of text whose deletion is suggested stays deleted. */

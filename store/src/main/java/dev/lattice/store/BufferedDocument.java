@@ -107,6 +107,7 @@ public final class BufferedDocument implements ContentReader {
         return slice.build();
     }
 
+    @Override
     public int getLength() {
         return length;
     }
