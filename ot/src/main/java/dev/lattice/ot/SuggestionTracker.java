@@ -40,9 +40,13 @@ public record SuggestionTracker(String id, String author) {
             index += component.length();
         }
         inserts.forEach(tracked::append);
-        Delta result = tracked.build();
-        Delta separators = CellSeparator.createSeparators(result, base, id + ":" + author);
-        return separators.isEmpty() ? result : result.compose(separators);
+        return separateCells(tracked.build(), base);
+    }
+
+    /** Returns {@code tracked} with a newline before each new cell that would otherwise take the text before it. */
+    public Delta separateCells(Delta tracked, ContentReader base) {
+        Delta separators = CellSeparator.createSeparators(tracked, base, id + ":" + author);
+        return separators.isEmpty() ? tracked : tracked.compose(separators);
     }
 
     /** Returns the attributes of inserted text. A copy of text whose deletion is suggested stays deleted. */

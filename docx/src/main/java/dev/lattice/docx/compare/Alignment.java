@@ -49,6 +49,9 @@ final class Alignment {
     private final Set<String> pairedSentKeys = new HashSet<>();
     private final Set<String> pairedReturnedKeys = new HashSet<>();
 
+    /** By the key of each paired table of the returned draft. */
+    private final Map<String, Integer> sentColumnCounts = new HashMap<>();
+
     /** @param idPrefix starts the IDs of new tables, rows, columns and notes */
     Alignment(Draft sent, Draft returned, Map<String, String> authorNames, String idPrefix, MemoryMeter meter) {
         this.sent = sent;
@@ -106,13 +109,16 @@ final class Alignment {
     boolean fillsGap(int index) {
         String path = returned.attributes[index].getString("cell");
         IntPredicate isInCell = other -> other < returned.text.length()
-                && returned.attributes[returned.findNewlineIndex(other)]
-                        .getString("cell")
-                        .equals(path);
+                && returned.getLine(other).getString("cell").equals(path);
         if (path.isEmpty() || index == 0 || isInCell.test(index - 1) || isInCell.test(index + 1)) {
             return false;
         }
-        return pairedReturnedKeys.containsAll(listCellKeys(path));
+        List<String> keys = listCellKeys(path);
+        // A sent column has no counterpart if all of its cells are gaps, or covered by others.
+        Draft.CellPosition position = returned.cellPositions.get(path);
+        boolean hasNewColumns = position == null
+                || position.columnCount() > sentColumnCounts.getOrDefault(keys.get(keys.size() - 3), 0);
+        return pairedReturnedKeys.containsAll(hasNewColumns ? keys : keys.subList(0, keys.size() - 1));
     }
 
     /** Returns the sent bookmark on the line that the returned {@code reference} names. */
@@ -213,6 +219,10 @@ final class Alignment {
             cellIds.put(returnedKeys.get(index), sentIds[index]);
             pairedSentKeys.add(sentKeys.get(index));
             pairedReturnedKeys.add(returnedKeys.get(index));
+        }
+        Draft.CellPosition position = sent.cellPositions.get(sentPath);
+        if (position != null) {
+            sentColumnCounts.put(returnedKeys.get(returnedKeys.size() - 3), position.columnCount());
         }
         return true;
     }

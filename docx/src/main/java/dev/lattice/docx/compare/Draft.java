@@ -1,13 +1,18 @@
 package dev.lattice.docx.compare;
 
 import dev.lattice.docx.MemoryMeter;
+import dev.lattice.docx.Template;
+import dev.lattice.docx.xml.Element;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.content.Block;
 import dev.lattice.protocol.content.Layout;
 import dev.lattice.protocol.content.Line;
+import dev.lattice.protocol.content.Table;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -19,9 +24,22 @@ final class Draft {
     /** Of this class, of the matches and of the tokens. */
     private static final int BYTES_PER_CHARACTER = 48;
 
+    /** @param styleId the {@code cellStyle} of the table's first cell that has one */
+    record CellPosition(
+            int rowIndex,
+            int columnIndex,
+            int columnCount,
+            boolean isInLastRow,
+            boolean isInLastColumn,
+            String styleId) {}
+
     final String text;
     final Attributes[] attributes;
     final Layout layout;
+    final Template template;
+
+    /** By the path of each displayed cell. */
+    final Map<String, CellPosition> cellPositions = new HashMap<>();
 
     /** With the length as the last element. */
     private final int[] lineStarts;
@@ -48,6 +66,39 @@ final class Draft {
         }));
         builders.forEach(
                 (id, builder) -> stories.put(id, builder.build().sorted().toArray()));
+        template = Template.parseValue(attributes[text.length() - 1].getString("template"), meter);
+        layout.visitBlocks(this::addCellPositions);
+    }
+
+    private void addCellPositions(Block block) {
+        if (!(block instanceof Table table)) {
+            return;
+        }
+        List<List<Table.Cell>> rows = table.rows();
+        int columnCount = table.columnWidths().size();
+        String styleId = rows.stream()
+                .flatMap(List::stream)
+                .map(cell -> cell.getAttributes().getString("cellStyle"))
+                .filter(id -> !id.isEmpty())
+                .findFirst()
+                .orElse("");
+        for (int row = 0; row < rows.size(); row++) {
+            for (int column = 0; column < columnCount; column++) {
+                Table.Cell cell = rows.get(row).get(column);
+                if (cell.getAttributes().hasValue("cell")) {
+                    cellPositions.put(
+                            cell.getAttributes().getString("cell"),
+                            new CellPosition(
+                                    row,
+                                    column,
+                                    columnCount,
+                                    row + cell.getRowSpan() == rows.size(),
+                                    column + cell.getColumnSpan() == columnCount,
+                                    styleId));
+                }
+                cell.getBlocks().forEach(this::addCellPositions);
+            }
+        }
     }
 
     /** Returns the indexes of the displayed characters of the body or of a note. */
@@ -66,6 +117,34 @@ final class Draft {
 
     int findNewlineIndex(int index) {
         return lineStarts[findLineIndex(index) + 1] - 1;
+    }
+
+    /** Returns the attributes of the newline that ends the line of {@code index}. */
+    Attributes getLine(int index) {
+        return attributes[findNewlineIndex(index)];
+    }
+
+    Element getStyleEntry(Attributes line) {
+        return template.getEntry(line.getString("style"));
+    }
+
+    /** Returns whether {@code index} is the newline of a line that has no label, and no content but page and column breaks. */
+    boolean isBlankLine(int index) {
+        return isNewline(index)
+                && !List.of("ordered", "bullet").contains(attributes[index].getString("block"))
+                && !attributes[index].hasValue("list")
+                && IntStream.range(lineStarts[findLineIndex(index)], index)
+                        .allMatch(other -> attributes[other].hasValue("break"));
+    }
+
+    /** Returns whether {@code index} is a blank line that ends a section, or is beside one that does. Programs add and remove those. */
+    boolean adjoinsSectionEnd(int index) {
+        return isBlankLine(index)
+                && IntStream.of(index - 1, index, index + 1)
+                        .anyMatch(other -> other >= 0
+                                && other < text.length()
+                                && attributes[other].hasValue("section")
+                                && isBlankLine(other));
     }
 
     boolean isNewline(int index) {

@@ -5,13 +5,11 @@ import static dev.lattice.docx.compare.Alignment.NO_MATCH;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
-import dev.lattice.docx.Template;
-import dev.lattice.docx.model.RunFormat.Effect;
-import dev.lattice.docx.xml.Element;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.ot.Document;
 import dev.lattice.ot.SuggestionMark;
 import dev.lattice.ot.SuggestionMark.Kind;
 import dev.lattice.ot.SuggestionTracker;
@@ -23,10 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +36,6 @@ public final class DraftComparison {
     private static final List<String> TEXT_KEYS =
             List.of("bold", "italic", "underline", "strike", "script", "highlight", "caps", "link");
     private static final List<String> LINE_KEYS = List.of("block", "indent", "align");
-    private static final Map<String, Effect> IMPLIED_EFFECTS =
-            Map.of("bold", Effect.BOLD, "italic", Effect.ITALIC, "underline", Effect.UNDERLINE);
 
     /**
      * @param idPrefix starts each new ID, and has up to 16 characters
@@ -58,6 +52,7 @@ public final class DraftComparison {
     private final Options options;
     private final Omissions omissions;
     private final Alignment alignment;
+    private final FormatEquivalence equivalence;
 
     /** By the sent index that they precede, and by the sent index that they retain or delete. */
     private final TreeMap<Integer, DeltaBuilder> inserts = new TreeMap<>();
@@ -78,6 +73,7 @@ public final class DraftComparison {
         this.options = options;
         this.omissions = omissions;
         alignment = new Alignment(sent, returned, options.authorNames, options.idPrefix, meter);
+        equivalence = new FormatEquivalence(sent, returned, meter);
         changes = new Component[sent.text.length()];
     }
 
@@ -87,10 +83,17 @@ public final class DraftComparison {
         var comparison = new DraftComparison(sentContent, returnedContent, options, meter, omissions);
         comparison.compareStory(Draft.BODY, Draft.BODY);
         comparison.noteChanges.forEach(Runnable::run);
-        if (!readHeaderTexts(comparison.sent, meter).equals(readHeaderTexts(comparison.returned, meter))) {
+        if (!HeaderTexts.readTexts(comparison.sent.template)
+                .equals(HeaderTexts.readTexts(comparison.returned.template))) {
             omissions.addOmission(Omission.CHANGED_HEADERS);
         }
-        return new Result(comparison.buildEdit(), comparison.trackedCount, comparison.untrackedCount);
+        Delta edit = comparison.buildEdit();
+        if (edit.getComponents().stream().anyMatch(run -> run.attributes().hasValue("cell") || run.isDelete())) {
+            meter.addBytes(2L * sentContent.getInsertedLength() + sentContent.getFormatBytes());
+            edit = new SuggestionTracker(options.idPrefix + 0, options.selectAuthor.apply(UNTRACKED_AUTHOR))
+                    .separateCells(edit, Document.fromContent(sentContent));
+        }
+        return new Result(edit, comparison.trackedCount, comparison.untrackedCount);
     }
 
     private void compareStory(String sentId, String returnedId) {
@@ -100,13 +103,16 @@ public final class DraftComparison {
         for (int index : returned.getStory(returnedId)) {
             int sentIndex = alignment.sentIndexes[index];
             if (sentIndex == NO_MATCH) {
-                if (returned.attributes[index].hasSuggestion() || !alignment.fillsGap(index)) {
+                if (returned.attributes[index].hasSuggestion()
+                        || !(alignment.fillsGap(index) || isSpacing(returned, index))) {
                     unmatched.add(index);
                 }
                 continue;
             }
-            while (sentStory[position] < sentIndex) {
-                deleteCharacter(sentStory[position++], UNTRACKED_AUTHOR);
+            for (; sentStory[position] < sentIndex; position++) {
+                if (!isSpacing(sent, sentStory[position])) {
+                    deleteCharacter(sentStory[position], UNTRACKED_AUTHOR);
+                }
             }
             position++;
             // As in the editor, a replacement follows the deleted text.
@@ -114,6 +120,11 @@ public final class DraftComparison {
             unmatched.clear();
             compareCharacter(index, sentIndex, position == sentStory.length);
         }
+    }
+
+    /** Returns whether {@code index} is an empty line at the end of a section. */
+    private static boolean isSpacing(Draft draft, int index) {
+        return draft.adjoinsSectionEnd(index) && (index == 0 || draft.isNewline(index - 1));
     }
 
     private void compareCharacter(int index, int sentIndex, boolean endsStory) {
@@ -126,10 +137,7 @@ public final class DraftComparison {
             openTrackers.clear();
         }
         String noteId = Alignment.getNoteId(returned.attributes[index]);
-        if (!noteId.isEmpty()
-                && returned.attributes[returned.findNewlineIndex(index)]
-                        .getString("note")
-                        .isEmpty()) {
+        if (!noteId.isEmpty() && returned.getLine(index).getString("note").isEmpty()) {
             noteChanges.add(() -> compareStory(Alignment.getNoteId(sent.attributes[sentIndex]), noteId));
         }
     }
@@ -140,18 +148,20 @@ public final class DraftComparison {
         Attributes expected = returned.attributes[index];
         Attributes result = current;
         for (String key : returned.isNewline(index) ? LINE_KEYS : TEXT_KEYS) {
-            if (Objects.equals(current.getValue(key), expected.getValue(key))
-                    || isEquivalent(key, index, current, expected)) {
+            if (Objects.equals(current.getValue(key), expected.getValue(key))) {
                 continue;
             }
             SuggestionMark mark = SuggestionMark.findMark(expected, Kind.FORMAT);
+            String author = mark != null && mark.changes().containsKey(key) ? mark.author() : UNTRACKED_AUTHOR;
+            if (equivalence.isEquivalent(key, sentIndex, index, !author.equals(UNTRACKED_AUTHOR))) {
+                continue;
+            }
             Attributes change = Attributes.of(key, expected.getValue(key));
             if (key.equals("block")) {
                 Attributes translated = alignment.translateAttributes(expected);
                 change = change.with("list", translated.getValue("list")).with("style", translated.getValue("style"));
             }
-            SuggestionTracker tracker =
-                    selectTracker(mark != null && mark.changes().containsKey(key) ? mark.author() : UNTRACKED_AUTHOR);
+            SuggestionTracker tracker = selectTracker(author);
             result = result.applyChange(tracker.trackFormat(result, change));
             omissions.addOmissions(
                     Omission.CHANGED_SUGGESTIONS, Objects.equals(result.getValue(key), expected.getValue(key)) ? 0 : 1);
@@ -160,20 +170,6 @@ public final class DraftComparison {
             changes[sentIndex] = Component.retain(1, current.computeChange(result));
         }
         return changes[sentIndex] != null;
-    }
-
-    /** Whether a numbered line is a heading depends on its text, and a program may drop a format that a style repeats. */
-    private boolean isEquivalent(String key, int index, Attributes current, Attributes expected) {
-        if (key.equals("block")) {
-            return current.hasValue("list")
-                    && expected.hasValue("list")
-                    && !List.of(current.getString(key), expected.getString(key)).contains("bullet");
-        }
-        Effect effect = IMPLIED_EFFECTS.get(key);
-        return effect != null
-                && effect.isImplied(
-                        returned.attributes[returned.findNewlineIndex(index)].getString("block"),
-                        expected.hasValue("link"));
     }
 
     private void deleteCharacter(int sentIndex, String author) {
@@ -262,21 +258,5 @@ public final class DraftComparison {
             edit.append(change == null ? Component.retain(1, Attributes.NONE) : change);
         }
         return edit.build();
-    }
-
-    /** Returns the letters of each header and footer. Digits are left out, because programs update page numbers. */
-    private static Set<String> readHeaderTexts(Draft draft, MemoryMeter meter) {
-        return Template.parseValue(draft.attributes[draft.text.length() - 1].getString("template"), meter)
-                .getHeadersAndFooters()
-                .stream()
-                .map(part -> readText(part).replaceAll("\\P{L}", ""))
-                .filter(text -> !text.isEmpty())
-                .collect(Collectors.toSet());
-    }
-
-    private static String readText(Element element) {
-        return element.name().equals("t")
-                ? element.text()
-                : element.children().stream().map(DraftComparison::readText).collect(Collectors.joining());
     }
 }

@@ -24,14 +24,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a sequence of paragraphs and tables. */
 final class BlockReader {
     private static final int MAX_COLUMN_SPAN = 63;
-    private static final Pattern HEADING_STYLE = Pattern.compile("heading [1-9]");
 
     private final Story story;
     private final ReadContext context;
@@ -164,7 +162,7 @@ final class BlockReader {
         Element mark = direct.getChild("rPr");
         Style style =
                 context.styles().getParagraphStyle(direct.getChild("pStyle").getValue());
-        Properties properties = style.paragraph().withOverrides(direct);
+        Properties properties = style.resolveParagraph(direct);
         Tracking markRevisions = Revisions.readMarks(mark, revisions, context.omissions());
         boolean hasHiddenMark =
                 context.styles().resolveRun(style, markRevisions, mark).format().hasEffect(Effect.HIDDEN);
@@ -212,7 +210,7 @@ final class BlockReader {
         Element previous = change.getChild("pPr");
         Style style =
                 context.styles().getParagraphStyle(previous.getChild("pStyle").getValue());
-        Properties properties = style.paragraph().withOverrides(previous);
+        Properties properties = style.resolveParagraph(previous);
         ListLabel label = context.numbering()
                 .findList(properties.getProperty("numId").findInteger().orElse(0))
                 .map(list -> new ListLabel(
@@ -297,10 +295,7 @@ final class BlockReader {
         Element left = properties.getProperty("left");
         int indentTwips = Measures.parseTwips(left.attributes().getOrDefault("start", left.getAttribute("left")))
                 - Measures.parseTwips(properties.getProperty("hanging").getAttribute("hanging"));
-        int styleLevel = HEADING_STYLE.matcher(style.name()).matches()
-                ? style.name().charAt(style.name().length() - 1) - '1'
-                : -1;
-        int outlineLevel = properties.getProperty("outlineLvl").findInteger().orElse(styleLevel);
+        int outlineLevel = style.findOutlineLevel(properties);
         boolean isBodyText = outlineLevel < 0 || outlineLevel > ParagraphFormat.BODY_LEVEL;
         return new ParagraphFormat(
                 style.name(), isBodyText ? ParagraphFormat.BODY_LEVEL : outlineLevel, alignment, indentTwips);

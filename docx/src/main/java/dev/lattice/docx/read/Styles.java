@@ -46,6 +46,7 @@ public final class Styles {
             "hanging");
 
     private static final Pattern COLOR = Pattern.compile("[0-9a-f]{6}");
+    private static final Pattern HEADING_STYLE = Pattern.compile("heading [1-9]");
     private static final int STYLE_BYTES = 3_000;
     /** Text that is raised or lowered by this many half-points reads as a superscript or a subscript. */
     private static final int MIN_SCRIPT_OFFSET = 6;
@@ -95,7 +96,24 @@ public final class Styles {
     }
 
     /** @param numberedStyleIds the inheritance chain from this style to the nearest one that names a list */
-    public record Style(String name, Properties paragraph, Properties run, List<String> numberedStyleIds) {}
+    public record Style(String name, Properties paragraph, Properties run, List<String> numberedStyleIds) {
+        /** Returns the properties of a paragraph with the {@code pPr} {@code direct}. As in Word, one that leaves its style's list loses the style's indent too. */
+        public Properties resolveParagraph(Element direct) {
+            if (direct.getChild("numPr").getChild("numId").findInteger().orElse(1) != 0
+                    || paragraph.getProperty("numId").findInteger().orElse(0) == 0) {
+                return paragraph.withOverrides(direct);
+            }
+            Map<String, Element> values = new HashMap<>(paragraph.values);
+            values.keySet().removeAll(List.of("left", "hanging"));
+            return new Properties(values).withOverrides(direct);
+        }
+
+        /** Returns -1 if neither {@code properties} nor this style's name gives a level. */
+        public int findOutlineLevel(Properties properties) {
+            int styleLevel = HEADING_STYLE.matcher(name).matches() ? name.charAt(name.length() - 1) - '1' : -1;
+            return properties.getProperty("outlineLvl").findInteger().orElse(styleLevel);
+        }
+    }
 
     /** The format of a run, with the properties that its text depends on. */
     public record RunStyle(RunFormat format, String fontName, String language) {

@@ -52,7 +52,7 @@ final class ParagraphStyles {
             properties.setValue("pStyle", styleId);
         }
         Style style = context.styles.getStyles().getParagraphStyle(styleId);
-        Properties resolved = style.paragraph().withOverrides(entry.getChild("pPr"));
+        Properties resolved = style.resolveParagraph(entry.getChild("pPr"));
         int numberId = context.lists.getNumberId(line);
         boolean isSameList = entry.isPresent()
                 && entry.getAttribute("list").equals(listId)
