@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { createServer } from "node:http";
+import { connect } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -99,6 +100,13 @@ for (const kind of LOAD_BALANCER_KINDS) {
       });
     }
 
+    void test("passes a request with 15,000 bytes of cookies", async (context) => {
+      const { url, expectGateways } = await startDeployment(context, kind);
+      await expectGateways(STREAM_PATH, BOTH_IDS);
+      const response = await fetch(url + STREAM_PATH, { headers: { cookie: `session=${"x".repeat(15_000)}` } });
+      assert.match(await response.text(), /^gateway-\d$/);
+    });
+
     void test("avoids a stopped gateway, even with its route", async (context) => {
       const { gateways, expectGateways } = await startDeployment(context, kind);
       gateways[0].stop();
@@ -116,3 +124,13 @@ for (const kind of LOAD_BALANCER_KINDS) {
     }
   });
 }
+
+// nginx speaks HTTP/2 only on a listener that enables it.
+void test("haproxy allows 1,000 HTTP/2 streams per connection", async (context) => {
+  const { url } = await startDeployment(context, "haproxy");
+  const session = connect(url);
+  await once(session, "remoteSettings");
+  const { maxConcurrentStreams } = session.remoteSettings;
+  session.destroy();
+  assert.equal(maxConcurrentStreams, 1000);
+});
