@@ -37,7 +37,20 @@ class ShardCountTest {
                 .isGreaterThan(500);
         assertThat(cluster.waitUntil(
                         "the idle shards", () -> cluster.streamShards().allMatch(cluster::isServed)))
-                .isLessThan(Duration.ofMillis(1100));
+                .isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void idleShardsFailOverWithoutDelayAtDefaultShardCount() {
+        var cluster = new LogCluster(1, 3, 256, LogSettings.DEFAULT);
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.waitUntil("the first owners", cluster::isSettled);
+
+        cluster.getNode(0).kill();
+
+        assertThat(cluster.waitUntil(
+                        "the idle shards", () -> cluster.streamShards().allMatch(cluster::isServed)))
+                .isLessThan(Duration.ofMillis(100));
     }
 
     private static Work countWork(int shardCount) {

@@ -50,7 +50,7 @@ class ReconnectStormTest {
         }
         waitUntilCurrent();
         typeKeystrokes();
-        double snapshotReadCount = getCount("sequencer.snapshot.reads");
+        double snapshotReadCount = countSnapshotReads();
         double sentSnapshotCount = getCount("gateway.snapshots.sent");
 
         gateways.get(0).kill();
@@ -67,7 +67,7 @@ class ReconnectStormTest {
 
         assertThat(getCount("gateway.resumes")).isGreaterThanOrEqualTo(2 * clients.size());
         assertThat(getCount("gateway.snapshots.sent")).isEqualTo(sentSnapshotCount);
-        assertThat(getCount("sequencer.snapshot.reads")).isEqualTo(snapshotReadCount);
+        assertThat(countSnapshotReads()).isEqualTo(snapshotReadCount);
     }
 
     private void openClient(int index, List<GatewayHost> gateways) {
@@ -117,6 +117,10 @@ class ReconnectStormTest {
 
     private DocumentHistory getHistory(int index) {
         return run.cluster.getCommitCheck().getHistory(getDocumentId(index));
+    }
+
+    private double countSnapshotReads() {
+        return getCount("sequencer.snapshot.reads") + getCount("sequencer.conflict.snapshot.reads");
     }
 
     private double getCount(String name) {
