@@ -9,21 +9,6 @@ export function areAttributesEqual(left: Attributes | undefined, right: Attribut
   return keys.length === Object.keys(right).length && keys.every((key) => left[key] === right[key]);
 }
 
-/** Returns whether two series of runs have the same text and attributes, however they are split. */
-export function areRunsEqual(left: readonly Op[], right: readonly Op[]): boolean {
-  const leftRuns: Op[] = [];
-  const rightRuns: Op[] = [];
-  appendFormattedRuns(leftRuns, left, undefined);
-  appendFormattedRuns(rightRuns, right, undefined);
-  return (
-    leftRuns.length === rightRuns.length &&
-    leftRuns.every(
-      ({ insert, attributes }, index) =>
-        insert === rightRuns[index]!.insert && areAttributesEqual(attributes, rightRuns[index]!.attributes),
-    )
-  );
-}
-
 export function createRun(text: string, attributes: Attributes | undefined): Op {
   return attributes === undefined ? { insert: text } : { insert: text, attributes };
 }

@@ -98,11 +98,6 @@ export class SyncState {
     this.clientId = createRandomId(runtime);
   }
 
-  /** Every edit with a lower `clientSeq` is saved. */
-  get firstPendingClientSeq(): number {
-    return this.nextClientSeq - this.pendingEdits.length;
-  }
-
   /** Returns the pending edits without those that only carry an original or references. */
   getUnsavedEdits(): Edit[] {
     return this.pendingEdits

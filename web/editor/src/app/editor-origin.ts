@@ -37,11 +37,10 @@ export async function tryMovingToOrigin(homeOrigin: string, { documentId, token 
 
 /** Lets the page reload while its gateway is down. Browsers allow that over HTTPS and on loopback only. */
 export function registerServiceWorker(): void {
-  // A gateway of release 0.2.0 has no worker, so the next load tries again.
   if ("serviceWorker" in navigator) navigator.serviceWorker.register("service-worker.js").catch(console.warn);
 }
 
-/** Returns null if the gateway does not answer, or is of a release without this resource. */
+/** Returns null if the gateway does not answer. */
 async function fetchGatewayOrigins(pageUrl: string): Promise<readonly string[] | null> {
   try {
     const response = await fetch(new URL("editor.json", pageUrl), {

@@ -1,19 +1,11 @@
-import {
-  type Client,
-  type DeltaLike,
-  getInsertedText,
-  Delta,
-  type LatticeDocument,
-  LatticeError,
-} from "@lattice-docs/client";
+import { type Client, type DeltaLike, getInsertedText, Delta, type LatticeDocument } from "@lattice-docs/client";
 import { createElement } from "../app/dom.js";
 import { describeUsers } from "../conflicts/user-names.js";
 import { readNameLookup } from "./author-names.js";
 
 interface StoredConflict {
   readonly id: string;
-  /** A gateway of release 0.2.0 lists none, and always has wordings. */
-  readonly users?: readonly string[];
+  readonly users: readonly string[];
   readonly wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
 }
 
@@ -53,18 +45,12 @@ export class ConflictReview {
 
   async #readConflicts(): Promise<StoredConflict[]> {
     const path = `/v1/documents/${this.#liveDocument.id}/conflicts?all=true`;
-    try {
-      return (await this.#client.requestJson<{ conflicts: StoredConflict[] }>(path)).conflicts;
-    } catch (error) {
-      // A cluster below feature level 2 stores no conflicts.
-      if (error instanceof LatticeError && error.code === "not_found") return [];
-      throw error;
-    }
+    return (await this.#client.requestJson<{ conflicts: StoredConflict[] }>(path)).conflicts;
   }
 }
 
 function renderConflict(
-  { users = [], wordings }: StoredConflict,
+  { users, wordings }: StoredConflict,
   passage: string | undefined,
   getName: (user: string) => string,
 ): HTMLElement {

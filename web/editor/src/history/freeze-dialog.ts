@@ -51,9 +51,7 @@ export function showFreezeDialog(history: DocumentHistory, context: EditorContex
     const version = includesLatest.checked ? "latest" : reviewedSeq;
     // Otherwise the frozen version could lack text that is on this user's screen.
     await liveDocument.waitUntilSaved();
-    const acceptedIds = await conflictReview.requireAcceptance();
-    // A gateway of release 0.3.0 refuses an array, even an empty one.
-    const ignoreConflicts = acceptedIds.length > 0 && acceptedIds;
+    const ignoreConflicts = await conflictReview.requireAcceptance();
     try {
       await sendCancellableWrite({
         history,

@@ -62,12 +62,7 @@ class ReleaseFixtureTest {
                     .assertSuccess("The feature level is " + FeatureLevel.HIGHEST);
 
             assertStoredContent(cluster);
-            String cursor = assertCatalog(cluster);
-            assertEditable(cluster);
-            assertThat(cluster.sendRequest("GET", "/v1/changes?cursor=" + cursor, "")
-                            .body()
-                            .findValuesAsText("id"))
-                    .containsExactlyInAnyOrder("contract", "typed", "large", "conflict");
+            assertEditsReachChangeFeed(cluster);
             cluster.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
         }
     }
@@ -79,14 +74,18 @@ class ReleaseFixtureTest {
             cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 6 documents");
 
             assertStoredContent(cluster);
-            String cursor = assertCatalog(cluster);
-            assertEditable(cluster);
-            assertThat(cluster.sendRequest("GET", "/v1/changes?cursor=" + cursor, "")
-                            .body()
-                            .findValuesAsText("id"))
-                    .containsExactlyInAnyOrder("contract", "typed", "large", "conflict");
+            assertEditsReachChangeFeed(cluster);
             cluster.runAdmin("verify").assertSuccess("VERIFIED: 6 documents");
         }
+    }
+
+    private void assertEditsReachChangeFeed(TestCluster cluster) throws Exception {
+        String cursor = assertCatalog(cluster);
+        assertEditable(cluster);
+        assertThat(cluster.sendRequest("GET", "/v1/changes?cursor=" + cursor, "")
+                        .body()
+                        .findValuesAsText("id"))
+                .containsExactlyInAnyOrder("contract", "typed", "large", "conflict");
     }
 
     private void assertStoredContent(TestCluster cluster) throws Exception {

@@ -11,9 +11,6 @@ import java.util.function.ObjIntConsumer;
  * <p>An instance belongs to one thread. {@link #createSnapshot} returns an independent instance for another thread.
  */
 public final class Document implements ContentReader {
-    /** Changing the attributes of a run takes about this many times as long as copying it. */
-    private static final int FORMATTING_COST_FACTOR = 16;
-
     private RopeNode root;
 
     Document(RopeNode root) {
@@ -113,24 +110,6 @@ public final class Document implements ContentReader {
     /** Returns, in O(log n), an upper bound of the format bytes of a range: those of the rope's leaves that hold it. */
     public long sumLeafFormatBytes(int startIndex, int endIndex) {
         return root.sumLeafFormatBytes(startIndex, endIndex);
-    }
-
-    /**
-     * Returns the work that {@code edit} causes in existing runs, as the format bytes of runs that take as long to format. A few
-     * bytes of an edit can rewrite any number of runs.
-     */
-    public long estimateRewrittenBytes(Delta edit) {
-        long byteCount = 0;
-        int index = 0;
-        for (Component component : edit.getComponents()) {
-            if (!component.isRetain()) {
-                byteCount += sumLeafFormatBytes(index, index + 1) / FORMATTING_COST_FACTOR;
-            } else if (!component.isPlainRetain()) {
-                byteCount += sumLeafFormatBytes(index, index + component.length());
-            }
-            index += component.isInsert() ? 0 : component.length();
-        }
-        return byteCount;
     }
 
     /** Returns the checksum of docs/integrators/protocol.md. Only the nodes that changed since the last call are hashed. */

@@ -26,7 +26,6 @@ public final class Schema {
 
     public static final int MAX_EDIT_INSERTED_LENGTH = 4_000_000;
     public static final int MAX_EDIT_COMPONENT_COUNT = 200_000;
-    public static final int MAX_LINK_LENGTH = 2048;
 
     /** Of one character. Only keys with IDs can reach it. */
     public static final int MAX_ATTRIBUTE_COUNT = 64;

@@ -25,20 +25,6 @@ public record MarkChanges(long seq, List<Mark> marks, List<String> removedIds) i
         }
     }
 
-    public static MarkChanges fromConflicts(long seq, List<Conflict> opened, List<Conflict> closed) {
-        return new MarkChanges(
-                seq,
-                opened.stream()
-                        .map(conflict -> new Mark(
-                                Long.toString(conflict.id()),
-                                conflict.start(),
-                                conflict.end(),
-                                conflict.users(),
-                                !conflict.wordings().isEmpty()))
-                        .toList(),
-                closed.stream().map(conflict -> Long.toString(conflict.id())).toList());
-    }
-
     public static MarkChanges readFrom(ByteReader reader) {
         return new MarkChanges(
                 reader.readVarint(),

@@ -113,7 +113,7 @@ final class DocumentCommand implements Callable<Integer> {
                 System.err.println(failure.getMessage());
             }
         }
-        throw new AdminException("No replica answers. Each is down, or runs a release before 0.3.0.");
+        throw new AdminException("No replica answers.");
     }
 
     private static void printActivity(List<DocumentActivity> answers) {

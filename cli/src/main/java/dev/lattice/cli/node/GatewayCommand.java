@@ -16,7 +16,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -105,10 +104,6 @@ public final class GatewayCommand implements Callable<Integer> {
             defaultValue = "1",
             description = "Threads that serve connections; at most one per core.")
     private int eventLoopCount;
-
-    /** Accepted and ignored, so that a command line of 0.1.0 still starts. */
-    @Option(names = "--poll-interval", hidden = true)
-    private Duration unusedPollInterval = Duration.ZERO;
 
     @Option(
             names = "--max-user-connections",

@@ -69,10 +69,6 @@ public final class SequencerCommand implements Callable<Integer> {
     @Option(names = "--zone", description = "The failure domain. Default: the advertised host.")
     private @Nullable String zone;
 
-    /** Accepted and ignored, so that a command line of 0.1.0 still starts. */
-    @Option(names = "--commit-tick", hidden = true)
-    private Duration unusedCommitTick = Duration.ZERO;
-
     @Option(
             names = "--flush-interval",
             paramLabel = "DURATION",

@@ -83,11 +83,6 @@ final class MemberDisk implements AutoCloseable {
         }
     }
 
-    /** Returns the highest epoch that the database has promised to a leader, or -1. */
-    long readAcceptedEpoch() throws IOException {
-        return readEpoch(getVersionDirectory().resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME));
-    }
-
     /** Writes a database without records, with which this member may vote. */
     void initializeDatabase() throws IOException {
         if (Files.exists(currentDirectory)) {

@@ -37,10 +37,6 @@ public final class CostMeter {
         this.maxCost = maxCost;
     }
 
-    public long getCost() {
-        return cost;
-    }
-
     public long getByteCount() {
         return byteCount;
     }
