@@ -340,3 +340,15 @@ Each exemption followed a seed that had failed. Three were wider than their seed
 
 The same reading found no lost edit or wrong answer in the salvage without an exit, the shorter wait for a witness, the batched requests to the coordinators, the skipped digests, compressed values or the conflict records of level 4. It did not run release 0.4.0.
 It found [a shard copy that never finished](bugs/copy-retries-expired-snapshot.md). The cost of an eviction cannot hold a sequencer that is silent for most gateways, and leases do not depend on it.
+
+## Second reading of four remaining changes
+
+A model reader that wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FailureModel` (`b0e98067`) | `hasEntry` instead of `readHeadSeq` | Sound, by reading. A readable head gives the same answer. A damage marker made the old call throw; it now counts as not repaired, which it is, so the next loss of a disk waits. Other exceptions still propagate. A marker that never ends would stop further losses, but `StoredReplicas.isCurrent` then fails the run |
+| `test-vectors/suggestions.json` (`8194afce`) | Written again after a format of one's own insertion became a suggestion | As strict. Compared by a script: the same 150 edits, and the same 11 are permitted. In the 19 changed cases, the content or the tracked edit gains `format:` marks on the author's own insertion, and the lists and resolutions follow. The SDK writes the file, so it shows only that Java agrees; the commit's two scripted tests check the rule |
+| `ReconnectStormTest` | The new counter had also taken the checks' snapshot reads out of this test | **Restored:** it requires zero of both kinds, and passes |
+| `bench reconnect-storm` | Does not count the checks' snapshot reads | **Cannot be restored.** Its bystanders have five typists per document, and a check of their collisions [reads a snapshot by design](bugs/conflict-checks-read-snapshots.md) if its window precedes the versions in memory. That happens without a storm, so zero is no property of the product |
+| `ShardCountTest.editedShardFailsOver…` | 1,100 ms for the idle shards instead of 500 | **500 cannot be restored** at 3,000 shards without undoing [the pace of claims](many-shard-failover.md). They take 975 simulated ms, so the limit is now 1,000. A new case requires 100 ms at the default 256 shards, which take 30 |

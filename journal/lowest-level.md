@@ -17,3 +17,13 @@ A sequencer that runs but cannot reach the coordinators is missed. That costs it
 A coordinator makes the same check, because it is the first node of a rolling upgrade, but never raises the level. After a restart of all coordinators, running sequencers can take over 5 s to report, and the rise cannot be undone.
 
 The resume key needs the credentials, which a sequencer's migration does not have. Gateways sign with their own secret until `raise-level` stores one.
+
+## What remained
+
+A later search compared every method of the compiled classes, and every export of the TypeScript sources, with its callers.
+
+- **Deleted, for old servers:** three fallbacks in the editor's freeze dialog, and the ignored options `--poll-interval` and `--commit-tick`.
+- **Deleted, without a caller:** `TextSearch`, `Document.estimateRewrittenBytes`, `MarkChanges.fromConflicts` and five smaller members, mostly of the replaced detector.
+- **Kept:** defaults of stored records, which a stopped cluster of any release has. `Originals` and `PUT` of a mark, which release 0.4.0 and its SDK use at level 4. The clients' limit of five routes. The load generator's support of old releases, which it measures.
+
+A search for repeated lines found the message codecs, whose layouts are independent, constructors' parameters, and setups of tests.

@@ -1,6 +1,7 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers were models. [Known issues](../../docs/known-issues.md) lists those that are open.
+[Declared edits](../declared-edits.md) replaced the conflict detector of release 0.4.0, so earlier entries on conflicts and undo name classes and expected failures that are gone.
 
 | Bug | What showed |
 |---|---|
@@ -205,6 +206,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [known-choice-reverts-later-changes](known-choice-reverts-later-changes.md) | choosing a wording reverted a third user's deletion or format |
 | [known-freeze-latest-races-undo](known-freeze-latest-races-undo.md) | a freeze of the latest version sealed an undo that reopened a conflict |
 | [known-freeze-precedes-original](known-freeze-precedes-original.md) | a freeze sealed an edit whose original had not arrived |
+| [known-in-0.4.0](known-in-0.4.0.md) | the bugs that testers found in release 0.4.0, each with its fix and test |
 | [known-not-never](known-not-never.md) | late inserts of `not` and `never` at one index both stayed without a mark |
 | [known-prefix-and-suffix](known-prefix-and-suffix.md) | a prefix and a suffix that two online users added to one word got no mark |
 | [known-reused-client-seq](known-reused-client-seq.md) | another delta under a saved ID got 200 |

@@ -10,4 +10,4 @@
 | A gateway never got a key set that took 2.5 s | The fetch continues for 20 s, and a later caller takes its result. A longer wait would let unknown key IDs occupy both threads that verify tokens |
 | `//#…` and a link without its `#` showed the API's JSON | They redirect to the editor |
 
-**Tests.** `JwtVerifierTest` and `HttpServerTest` cover the last two. The others have only the tester's scripts.
+**Tests.** `JwtVerifierTest` and `HttpServerTest` cover the last two, and `load-balancers.test.ts` the cookies and HAProxy's streams; those tests fail without the settings. `noexec` and nginx's streams have only the tester's scripts.
