@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -53,7 +54,7 @@ final class NodeProcess {
         Certificates.registerExpiryGauge(metrics, "cluster", () -> credentialsExpiry);
         // Without a timeout, a connection that sends half a request holds a thread forever.
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
-        var server = HttpServer.create(new InetSocketAddress(options.bindHost, options.monitoringPort), 0);
+        HttpServer server = bindMonitoringPort(new InetSocketAddress(options.bindHost, options.monitoringPort));
         server.createContext("/healthz", exchange -> sendText(exchange, 200, "ok\n"));
         server.createContext("/readyz", exchange -> {
             // Open links outlive the credentials, but no new one can be made.
@@ -68,6 +69,17 @@ final class NodeProcess {
         server.createContext("/metrics", exchange -> sendText(exchange, 200, metrics.scrape()));
         server.setExecutor(Executors.newFixedThreadPool(2));
         server.start();
+    }
+
+    static HttpServer bindMonitoringPort(InetSocketAddress address) throws IOException {
+        try {
+            return HttpServer.create(address, 0);
+        } catch (BindException failure) {
+            throw new IllegalStateException(
+                    "Cannot listen on host=%s, --monitoring-port=%d: %s"
+                            .formatted(address.getHostString(), address.getPort(), failure.getMessage()),
+                    failure);
+        }
     }
 
     PrometheusMeterRegistry getMetrics() {
