@@ -19,9 +19,15 @@ import java.util.stream.Stream;
  * @param runs present characters are in version {@code seq}, and deleted ones in the last version that had them
  * @param forgottenSeq disputes of text that was deleted through this entry may have been dropped
  * @param wordings by conflict ID
+ * @param deletions those that an undeclared insert can repeat, from the latest
  */
-record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredWordings> wordings) {
-    private static final int FORMAT_VERSION = 1;
+record Checkpoint(
+        long seq,
+        long forgottenSeq,
+        List<Run> runs,
+        Map<Long, StoredWordings> wordings,
+        List<DisputedDeletion> deletions) {
+    private static final int FORMAT_VERSION = 2;
     private static final int MAX_DELETED_RUN_COUNT = 1000;
     private static final int MAX_DORMANT_RUN_COUNT = 1000;
 
@@ -37,7 +43,7 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
     record Run(Kind kind, long seq, int index, int length, Dispute dispute) {}
 
     static Checkpoint createEmpty(long seq) {
-        return new Checkpoint(seq, 0, List.of(), Map.of());
+        return new Checkpoint(seq, 0, List.of(), Map.of(), List.of());
     }
 
     /** Keeps the disputes of the text that was deleted last, the newest runs of the other kinds, and none from before {@code oldestSeq}. */
@@ -61,7 +67,21 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
                 seq,
                 newForgottenSeq,
                 Stream.concat(sorted.stream().limit(count), dormantRuns).toList(),
-                wordings);
+                wordings,
+                deletions);
+    }
+
+    Checkpoint withDeletions(List<DisputedDeletion> newDeletions) {
+        return new Checkpoint(seq, forgottenSeq, runs, wordings, newDeletions);
+    }
+
+    /** Returns the earliest version from {@code minSeq} on that has an open run, or else {@code seq}. */
+    long findOldestOpenSeq(long minSeq) {
+        return runs.stream()
+                .filter(run -> run.kind == Kind.OPEN && run.seq >= minSeq)
+                .mapToLong(Run::seq)
+                .min()
+                .orElse(seq);
     }
 
     /** Returns whether a later entry can move, end or open a conflict without naming this version or an earlier one. */
@@ -107,6 +127,7 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
         writer.writeList(
                 wordings.entrySet(),
                 (output, entry) -> writeWordings(output.writeVarint(entry.getKey()), entry.getValue()));
+        writer.writeList(deletions, (output, deletion) -> deletion.writeTo(output, seq));
         return writer.toByteArray();
     }
 
@@ -141,7 +162,8 @@ record Checkpoint(long seq, long forgottenSeq, List<Run> runs, Map<Long, StoredW
         for (int count = reader.readVarint32(); count > 0; count--) {
             wordings.put(reader.readVarint(), readWordings(reader));
         }
-        return new Checkpoint(seq, forgottenSeq, runs, wordings);
+        return new Checkpoint(
+                seq, forgottenSeq, runs, wordings, reader.readList(fields -> DisputedDeletion.readFrom(fields, seq)));
     }
 
     private static void writeWordings(ByteWriter writer, StoredWordings stored) {

@@ -188,7 +188,7 @@ public final class ConflictDetector {
         long minSeq = edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT);
         if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH) {
             minEntryCount = MAX_INDIRECT_REPLAY_COUNT;
-            extendWindow(log, store.findOldestDeletionSeq(log, edit, minSeq));
+            extendWindow(log, store.findOldestDeletionSeq(edit, minSeq));
         }
         extendWindow(log, Math.max(Math.max(1, minSeq), checker.moves.findOldestCopySeq(edit.delta())));
     }
@@ -310,13 +310,15 @@ public final class ConflictDetector {
         return checker.disputes.getRevision();
     }
 
-    /** Returns the disputes of version {@link #getSeq}: up to 4,000 runs of about 30 bytes, and up to 1 MiB of wordings. */
+    /** Returns the disputes of version {@link #getSeq}: up to 4,000 runs and their deletions, of about 30 bytes each, and up to 1 MiB of wordings. */
     public byte[] exportCheckpoint() {
         return createCheckpoint().encode();
     }
 
     private Checkpoint createCheckpoint() {
-        return store.createCheckpoint(checker.forgottenSeq).limitRuns(getSeq() - maxReplayCount);
+        Checkpoint checkpoint = store.createCheckpoint(checker.forgottenSeq).limitRuns(getSeq() - maxReplayCount);
+        return checkpoint.withDeletions(
+                store.listDeletions(checkpoint.findOldestOpenSeq(getSeq() - MAX_INDIRECT_REPLAY_COUNT)));
     }
 
     /** Returns the work so far, in units of about 100 ns. */

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,7 @@ final class DisputeStore {
     private final Window window;
     private final Disputes disputes;
     private final ChosenText chosenText;
+    private final UndeclaredMoves moves;
     private final DisputeLocator locator;
     private final Wordings wordingReader;
     private final Map<Long, StoredWordings> storedWordings;
@@ -44,7 +44,9 @@ final class DisputeStore {
     /** The runs whose address precedes the window. */
     private final List<Run> oldRuns = new ArrayList<>();
 
-    private @Nullable OldDeletions oldDeletions;
+    /** The deletions from versions that precede the window. */
+    private final List<DisputedDeletion> oldDeletions;
+
     private List<DisputedRun> presentRuns = List.of();
     private List<Passage> passages = List.of();
     /** Those of {@link #passages}, once they are read. */
@@ -58,6 +60,10 @@ final class DisputeStore {
         window = checker.window;
         disputes = checker.disputes;
         chosenText = checker.chosenText;
+        moves = checker.moves;
+        oldDeletions = checkpoint.deletions().stream()
+                .filter(deletion -> deletion.seq() < window.baseSeq)
+                .toList();
         locator = new DisputeLocator(window, disputes);
         wordingReader = new Wordings(window, disputes);
         storedWordings = new LinkedHashMap<>(checkpoint.wordings());
@@ -95,17 +101,28 @@ final class DisputeStore {
 
     /**
      * Returns the earliest version from {@code minSeq} on that precedes a deletion of disputed text, if {@code edit} may repeat any such
-     * text, and otherwise the window's base. A shorter replay could match an earlier insert with the wrong one of equal deletions. Blocks.
+     * text, and otherwise the window's base. A shorter replay could match an earlier insert with the wrong one of equal deletions.
      */
-    long findOldestDeletionSeq(EditLog log, LoggedEdit edit, long minSeq) {
-        Supplier<Stream<Run>> runs =
-                () -> oldRuns.stream().filter(run -> run.kind() == Kind.OPEN && run.seq() >= minSeq);
-        if (oldDeletions == null) {
-            oldDeletions = new OldDeletions(log, runs.get().toList(), window.baseSeq, window.getHeadSeq());
+    long findOldestDeletionSeq(LoggedEdit edit, long minSeq) {
+        List<DisputedDeletion> deletions = oldDeletions.stream()
+                .filter(deletion -> deletion.seq() >= minSeq)
+                .toList();
+        if (!DisputedDeletion.mayRepeatAny(edit, deletions)) {
+            return window.baseSeq;
         }
-        return oldDeletions.mayBeRepeatedBy(edit, minSeq)
-                ? runs.get().mapToLong(Run::seq).min().orElse(window.baseSeq)
-                : window.baseSeq;
+        return oldRuns.stream()
+                .filter(run -> run.kind() == Kind.OPEN && run.seq() >= minSeq)
+                .mapToLong(Run::seq)
+                .min()
+                .orElse(window.baseSeq);
+    }
+
+    /** Returns the deletions of disputed text by the entries after {@code afterSeq}. */
+    List<DisputedDeletion> listDeletions(long afterSeq) {
+        return Stream.concat(
+                        moves.listDisputedDeletions(afterSeq).stream(),
+                        oldDeletions.stream().filter(deletion -> deletion.entrySeq() > afterSeq))
+                .toList();
     }
 
     void clearWordingCache() {
@@ -297,7 +314,7 @@ final class DisputeStore {
         for (Kind kind : Kind.values()) {
             addRuns(kind, runs);
         }
-        return new Checkpoint(seq, forgottenSeq, runs, collectWordings());
+        return new Checkpoint(seq, forgottenSeq, runs, collectWordings(), List.of());
     }
 
     /** Adds the runs of {@code kind}, apart from the present open ones. */

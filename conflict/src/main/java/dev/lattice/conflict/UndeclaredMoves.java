@@ -33,6 +33,12 @@ final class UndeclaredMoves {
     /** Bounds the searches of one edit, in characters. */
     private static final long MAX_SEARCHED_LENGTH = 1 << 22;
 
+    /** The summary of a longer deletion has the empty word, which every insert contains. */
+    private static final int MAX_SUMMARIZED_LENGTH = 4096;
+
+    private static final int MAX_SUMMARY_WORD_COUNT = 16;
+    private static final int MAX_SUMMARY_WORD_LENGTH = 32;
+
     /** The text itself is compared before it is used. */
     private record Key(int length, int textHash) {
         static Key fromText(String text) {
@@ -41,7 +47,7 @@ final class UndeclaredMoves {
     }
 
     /** The characters {@code ids} that {@code edit} has deleted or inserted, at {@code index} of version {@code seq}. */
-    private record Part(Edit edit, long seq, int index, IdList ids) {
+    private record Part(Edit edit, long seq, int index, IdList ids, int textHash) {
         boolean hasUserOf(Edit other) {
             return edit.client.user().equals(other.client.user());
         }
@@ -50,14 +56,20 @@ final class UndeclaredMoves {
     /** {@code length} characters that are equal in a deletion and an insert. */
     private record Match(int deletedOffset, int insertedOffset, int length) {}
 
+    /** Disputed words of a deletion, at {@code offset} of its text. */
+    private record MarkedWords(int offset, String text, boolean isWholeDeletion) {}
+
     /** Lists the latest parts first. */
     private static final class PartIndex {
         private final Map<Key, ArrayDeque<Part>> partsByText = new HashMap<>();
         private final Map<String, ArrayDeque<Part>> partsByUser = new HashMap<>();
 
-        void addPart(Part part, String text) {
+        void addPart(Part part) {
             addFirst(
-                    partsByText.computeIfAbsent(Key.fromText(text), key -> new ArrayDeque<>(1)), part, MAX_EQUAL_COUNT);
+                    partsByText.computeIfAbsent(
+                            new Key(part.ids.getLength(), part.textHash), key -> new ArrayDeque<>(1)),
+                    part,
+                    MAX_EQUAL_COUNT);
             addFirst(
                     partsByUser.computeIfAbsent(part.edit.client.user(), user -> new ArrayDeque<>(1)),
                     part,
@@ -84,6 +96,9 @@ final class UndeclaredMoves {
     private final Disputes disputes;
     private final PartIndex deletions = new PartIndex();
     private final PartIndex inserts = new PartIndex();
+    /** All deletions of the window, in the order of their entries. */
+    private final List<Part> orderedDeletions = new ArrayList<>();
+
     private long searchedLength;
 
     UndeclaredMoves(Window window, Disputes disputes) {
@@ -102,7 +117,7 @@ final class UndeclaredMoves {
     }
 
     /** Returns the outline of an undeclared edit if another client has deleted a part of the same text first. */
-    static @Nullable Delta findTrimmedOutline(Declaration declaration, Delta logged) {
+    private static @Nullable Delta findTrimmedOutline(Declaration declaration, Delta logged) {
         byte[] encodedOutline = declaration.isOpaque() ? declaration.outline() : null;
         Delta outline =
                 encodedOutline == null ? null : ActionReader.decodeOutline(encodedOutline, logged.getInsertedLength());
@@ -116,9 +131,60 @@ final class UndeclaredMoves {
                     : window.resolveAddress(
                             Address.inVersion(baseSeq, change.index(), change.baseLength()), edit.client);
             if (ids != null && window.selectHidden(ids, readableSeq).isEmpty()) {
-                deletions.addPart(new Part(edit, baseSeq, change.index(), ids), window.readText(ids, 0));
+                var deletion = new Part(
+                        edit,
+                        baseSeq,
+                        change.index(),
+                        ids,
+                        window.readText(ids, 0).hashCode());
+                deletions.addPart(deletion);
+                orderedDeletions.add(deletion);
             }
         }
+    }
+
+    /** Returns the deletions by the entries after {@code afterSeq} whose text is disputed, from the latest. */
+    List<DisputedDeletion> listDisputedDeletions(long afterSeq) {
+        List<DisputedDeletion> result = new ArrayList<>();
+        for (int index = orderedDeletions.size() - 1;
+                index >= 0 && orderedDeletions.get(index).edit.seq > afterSeq;
+                index--) {
+            Part deletion = orderedDeletions.get(index);
+            if (disputes.runs.hasValue(deletion.ids, dispute -> true)) {
+                result.add(new DisputedDeletion(
+                        deletion.edit.seq,
+                        deletion.seq,
+                        deletion.edit.client.user(),
+                        deletion.ids.getLength(),
+                        deletion.textHash,
+                        summarizeMarkedWords(deletion)));
+            }
+        }
+        return result;
+    }
+
+    /** Returns texts of which a later insert contains one if it repeats marked words of {@code deletion}. */
+    private List<String> summarizeMarkedWords(Part deletion) {
+        if (deletions.listRecentParts(deletion.edit).stream().noneMatch(recent -> recent == deletion)) {
+            return List.of();
+        }
+        if (deletion.ids.getLength() > MAX_SUMMARIZED_LENGTH) {
+            return List.of("");
+        }
+        List<MarkedWords> markedWords = listMarkedWords(deletion.ids, deletion.edit.seq);
+        return markedWords.size() > MAX_SUMMARY_WORD_COUNT
+                ? List.of("")
+                : markedWords.stream().map(words -> truncateWords(words.text)).toList();
+    }
+
+    /** Returns a prefix of {@code words} that UTF-8 can encode, although a boundary may have split a surrogate pair. */
+    private static String truncateWords(String words) {
+        int length = 0;
+        while (length < Math.min(words.length(), MAX_SUMMARY_WORD_LENGTH)
+                && !Character.isSurrogate(words.charAt(length))) {
+            length++;
+        }
+        return words.substring(0, length);
     }
 
     /**
@@ -142,8 +208,8 @@ final class UndeclaredMoves {
                 continue;
             }
             IdList ids = IdList.fromRun(Window.createId(edit.seq, offset), text.length());
-            var insert = new Part(edit, edit.seq, change.resultIndex(), ids);
-            inserts.addPart(insert, text);
+            var insert = new Part(edit, edit.seq, change.resultIndex(), ids, text.hashCode());
+            inserts.addPart(insert);
             if (equal != null && window.readText(equal.ids, 0).equals(text)) {
                 addCopies(equal.ids, insert, new Match(0, 0, text.length()), copies);
                 continue;
@@ -259,26 +325,39 @@ final class UndeclaredMoves {
      */
     private List<Match> matchMarkedWords(IdList deletedIds, long seq, String text, boolean mayBeChoice) {
         searchedLength += deletedIds.getLength();
-        List<int[]> ranges = searchedLength > MAX_SEARCHED_LENGTH ? List.of() : listMarkedRanges(deletedIds, seq);
-        String deleted = ranges.isEmpty() ? "" : window.readText(deletedIds, 0);
         List<Match> matches = new ArrayList<>(0);
         int fromIndex = 0;
+        for (MarkedWords words :
+                searchedLength > MAX_SEARCHED_LENGTH ? List.<MarkedWords>of() : listMarkedWords(deletedIds, seq)) {
+            int length = words.text.length();
+            int index = mayBeChoice && words.isWholeDeletion ? -1 : findWords(text, words.text, fromIndex);
+            if (index >= 0
+                    && window.selectPresent(deletedIds.slice(words.offset, words.offset + length))
+                            .isEmpty()) {
+                matches.add(new Match(words.offset, index, length));
+                fromIndex = index + length;
+            }
+        }
+        return matches;
+    }
+
+    /** Returns each series of words of {@code deletedIds} that was marked before entry {@code seq}, and is no single character. */
+    private List<MarkedWords> listMarkedWords(IdList deletedIds, long seq) {
+        List<int[]> ranges = listMarkedRanges(deletedIds, seq);
+        String deleted = ranges.isEmpty() ? "" : window.readText(deletedIds, 0);
+        String stripped = deleted.strip();
+        List<MarkedWords> result = new ArrayList<>(0);
         for (int[] range : ranges) {
             int start = findBoundary(deleted, range[0], -1);
             String words =
                     deleted.substring(start, findBoundary(deleted, range[1], 1)).stripTrailing();
             start += words.length() - words.stripLeading().length();
             words = words.stripLeading();
-            boolean isChoice = mayBeChoice && words.equals(deleted.strip());
-            int index = isChoice || words.length() < MIN_LENGTH ? -1 : findWords(text, words, fromIndex);
-            if (index >= 0
-                    && window.selectPresent(deletedIds.slice(start, start + words.length()))
-                            .isEmpty()) {
-                matches.add(new Match(start, index, words.length()));
-                fromIndex = index + words.length();
+            if (words.length() >= MIN_LENGTH) {
+                result.add(new MarkedWords(start, words, words.equals(stripped)));
             }
         }
-        return matches;
+        return result;
     }
 
     /** Returns the ranges of {@code ids} that were disputed before entry {@code seq}. */
@@ -314,7 +393,7 @@ final class UndeclaredMoves {
         return -1;
     }
 
-    static int findBoundary(String text, int index, int step) {
+    private static int findBoundary(String text, int index, int step) {
         int boundary = index;
         while (Math.abs(boundary - index) < ConflictDetector.MAX_WORD_LENGTH
                 && !WordBoundaries.isBoundary(text, boundary)) {

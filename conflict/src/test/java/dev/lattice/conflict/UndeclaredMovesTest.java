@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.ReadableVersions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,9 +48,13 @@ class UndeclaredMovesTest {
         replaceText("carol", "One\n", "Pay 300500 now.\n", "");
         IntStream.range(0, 2000).forEach(index -> replaceText("dave", "End", "", "x"));
         detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+        // A checkpoint also passes on the deletions that precede its detector's window.
+        detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+        log.visitedCount = 0;
 
         replaceText("carol", "One", "", " and two");
         replaceText("dave", "One", "", " 300500");
+        assertThat(log.visitedCount).isEqualTo(2);
         assertThat(detector.getWorkCount()).isLessThan(2000);
 
         replaceText("carol", "End", "", " 300500 ");
@@ -97,6 +104,52 @@ class UndeclaredMovesTest {
         appendEdit("dave", Delta.insertAt(0, "Pay 300500 now.\n"), log.getHeadSeq(), log.getHeadSeq());
 
         assertThat(formatHead()).isEqualTo("Pay 300500 now.|One|End");
+    }
+
+    @Test
+    void marksTheSameTextAsASingleDetectorInRandomCutsAndPastes() {
+        for (long seed = 1; seed <= 1000; seed++) {
+            assertThat(listRandomResults(seed, true)).as("seed=%d", seed).isEqualTo(listRandomResults(seed, false));
+        }
+    }
+
+    /**
+     * Returns the marked text after each step. Users cut ranges, also concurrently, and paste all or a part of an earlier cut of marked text.
+     * A new owner takes the paste of any other cut for typed text.
+     */
+    private List<String> listRandomResults(long seed, boolean reopens) {
+        this.reopens = reopens;
+        log = new MemoryLog("First fee 250 now.\nSecond sum 250 later.\nThird cost 250 never.\n");
+        detector = ConflictDetector.create(log, 1);
+        List.of("fee ", "sum ", "cost ").forEach(this::mergeAmounts);
+        var random = new SplittableRandom(seed);
+        List<String> cuts = new ArrayList<>();
+        List<String> results = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            String user = random.nextBoolean() ? "carol" : "dave";
+            String text = log.getText();
+            long seq = log.getHeadSeq();
+            int index = random.nextInt(text.length());
+            if (cuts.isEmpty() || random.nextBoolean()) {
+                int endIndex = Math.min(text.length() - 1, index + random.nextInt(2, 20));
+                if (detector.listConflicts().stream()
+                        .anyMatch(conflict -> Math.max(conflict.start(), index) < Math.min(conflict.end(), endIndex))) {
+                    cuts.add(text.substring(index, endIndex));
+                }
+                if (index < endIndex && random.nextInt(3) == 0) {
+                    appendEdit("erin", Delta.deleteAt(index, random.nextInt(endIndex - index) + 1), seq, 1);
+                }
+                if (index < endIndex) {
+                    appendEdit(user, Delta.deleteAt(index, endIndex - index), seq, 1);
+                }
+            } else {
+                String cut = cuts.get(random.nextInt(cuts.size()));
+                String pasted = random.nextBoolean() ? cut : " " + cut.substring(random.nextInt(cut.length())) + " ";
+                appendEdit(user, Delta.insertAt(index, pasted), seq, 1);
+            }
+            results.add(formatHead());
+        }
+        return results;
     }
 
     /** Merges 300 and 500 in place of the 250 after {@code prefix}. */
