@@ -65,6 +65,7 @@ public final class ConflictChecker {
 
     private final String documentId;
     private final ConflictStorage storage;
+    private final CachedVersions versions = new CachedVersions();
     private final ChangeTracker tracker = new ChangeTracker(0);
 
     /** The stored marks of versions that the detector has not reached. */
@@ -79,7 +80,8 @@ public final class ConflictChecker {
         storage = new ConflictStorage(documentId);
         MarkMirror.Loaded loaded = storage.loadState(reader.getConflicts());
         unaddedMarks.addAll(EndedMarks.openMarks(reader, loaded.newMarks(), round.seq()));
-        EditLog log = new StoredEditLog(reader, round.versions(), List.of());
+        versions.setRecentVersions(round.versions());
+        EditLog log = new StoredEditLog(reader, versions, List.of());
         long seq = findLastCheckedSeq(reader, round);
         if (!unaddedMarks.isEmpty()) {
             seq = Math.min(seq, unaddedMarks.element().conflict().seq());
@@ -150,7 +152,8 @@ public final class ConflictChecker {
     /** Returns null if {@code round} has entries after {@code batch}. */
     @Nullable
     Result checkBatch(DocumentReader reader, Round round, EditBatch batch) {
-        EditLog log = new StoredEditLog(reader, round.versions(), batch.edits);
+        versions.setRecentVersions(round.versions());
+        EditLog log = new StoredEditLog(reader, versions, batch.edits);
         while (!unaddedMarks.isEmpty() && unaddedMarks.element().conflict().seq() <= batch.getLastSeq()) {
             StoredMark mark = unaddedMarks.remove();
             detector.advanceTo(log, mark.conflict().seq());

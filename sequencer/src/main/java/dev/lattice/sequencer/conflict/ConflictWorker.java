@@ -152,7 +152,9 @@ final class ConflictWorker implements DocumentLog.Listener {
             return Math.max(lastRoundNanos + QUERY_INTERVAL_NANOS, retryNanos) - nowNanos;
         } else if (result == null) {
             boolean isNeeded = document.hasPendingCheck() || lastCommitNanos > lastRoundNanos;
-            return isNeeded ? retryNanos - nowNanos : Long.MAX_VALUE;
+            // A checker that starts after the load uses its versions, instead of reading the same entries.
+            long loadNanos = workers.activeDocuments.isLoading(document) ? DEFERRAL_NANOS : 0;
+            return isNeeded ? Math.max(retryNanos - nowNanos, loadNanos) : Long.MAX_VALUE;
         }
         long entryCount = document.getCommittedSeq() - result.seq();
         // Only an entry that needs a check can bring back a disputed character.

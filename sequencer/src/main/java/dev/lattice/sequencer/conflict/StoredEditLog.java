@@ -7,21 +7,15 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.store.DocumentReader;
-import dev.lattice.store.DocumentVersion;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * A document's log for its detector. Methods block.
  *
- * @param versions those that are in memory, in ascending order
  * @param batch consecutive edits that are already decoded
  */
-public record StoredEditLog(DocumentReader reader, List<DocumentVersion> versions, List<LoggedEdit> batch)
-        implements EditLog {
-    /** A replay of more entries may take longer than reading a snapshot. */
-    private static final int MAX_REPLAYED_ENTRY_COUNT = 4096;
-
+public record StoredEditLog(DocumentReader reader, CachedVersions versions, List<LoggedEdit> batch) implements EditLog {
     /** {@code originals} are those of {@code provenance}, or of a pending check below feature level 5. */
     public static LoggedEdit decodeEdit(long seq, Entry entry, Provenance provenance, Originals originals) {
         LoggedEdit edit = LoggedEdit.fromEntry(seq, entry, provenance.decodeDeclaration());
@@ -32,18 +26,12 @@ public record StoredEditLog(DocumentReader reader, List<DocumentVersion> version
 
     @Override
     public Document readContent(long seq) {
-        DocumentVersion base = versions.stream()
-                .filter(version -> version.seq() <= seq)
-                .reduce((earlier, later) -> later)
-                .orElse(null);
-        return base == null || seq - base.seq() <= MAX_REPLAYED_ENTRY_COUNT
-                ? reader.readContent(seq, base)
-                : reader.readLaterContent(seq, base);
+        return versions.readContent(reader, seq);
     }
 
     @Override
     public long getOldestCachedSeq() {
-        return versions.isEmpty() ? Long.MAX_VALUE : versions.get(0).seq();
+        return versions.getOldestRecentSeq();
     }
 
     @Override

@@ -95,6 +95,11 @@ public final class ActiveDocuments {
         return document == null ? null : document.sequencer.copyContent();
     }
 
+    public boolean isLoading(DocumentLog log) {
+        ActiveDocument document = documents.get(log);
+        return document != null && document.sequencer.isLoading();
+    }
+
     /** Returns a few versions of about the last 15 s in ascending order, or none. They may be uncommitted. */
     public List<DocumentVersion> listRecentVersions(DocumentLog log) {
         ActiveDocument document = documents.get(log);

@@ -10,14 +10,15 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Runs a query that loads a document's latest content as a lookup if that is small, which only the store knows. */
+/** Runs a query that loads a document's latest content in a class that depends on its size, which only the store knows. */
 public final class ContentLoader {
     private ContentLoader() {}
 
-    /** Like {@link DocumentTasks#readCommitted}. A large content is loaded in {@code largeClass}. */
+    /** Like {@link DocumentTasks#readCommitted}. A small content is loaded in {@code smallClass}, and any other in {@code largeClass}. */
     public static <T> void loadContent(
             DocumentLog log,
             Job job,
+            TaskClass smallClass,
             TaskClass largeClass,
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
@@ -25,7 +26,7 @@ public final class ContentLoader {
         log.getTasks()
                 .readCommitted(
                         job,
-                        TaskClass.LOOKUP,
+                        smallClass,
                         reader -> TaskClass.selectForContent(reader.estimateLoadBytes()) == TaskClass.LOOKUP
                                 ? Optional.of(query.apply(reader))
                                 : Optional.<T>empty(),

@@ -20,6 +20,7 @@ import dev.lattice.store.ClientRecord;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.DocumentVersion;
 import dev.lattice.store.LogRecord;
+import dev.lattice.store.VersionSeries;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,30 +101,41 @@ final class DocumentSequencer {
      * After a failure the sequencer must be discarded.
      */
     void loadContent(@Nullable DocumentVersion base, Consumer<Failure> onFailure) {
-        record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
+        record Loaded(List<DocumentVersion> versions, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
         ClientKey firstClient = queue.getFirstClient();
+        boolean expectsChecks = expectsChecks();
         Function<DocumentReader, Loaded> query = reader -> {
-            Document loadedContent = reader.readContent(seq, base);
+            List<DocumentVersion> versions = expectsChecks
+                    ? VersionSeries.readVersions(
+                            reader, base == null ? reader.readNearestVersion(seq, null) : base, seq)
+                    : List.of(new DocumentVersion(seq, reader.readContent(seq, base)));
             // The rope caches its checksums, so later calls on the event loop hash only what was edited.
-            loadedContent.getChecksum();
+            versions.get(versions.size() - 1).content().getChecksum();
             Map<ClientKey, ClientRecord> loadedClients = new LinkedHashMap<>(reader.readOverlayClients());
             // A separate read would wait behind the loads of other documents a second time.
             if (firstClient != null && isValidClient(firstClient)) {
                 loadedClients.computeIfAbsent(firstClient, reader::readStoredClient);
             }
-            return new Loaded(loadedContent, loadedClients);
+            return new Loaded(versions, loadedClients);
         };
         Consumer<Loaded> onLoaded = loaded -> {
-            content = new BufferedDocument(loaded.content());
-            addRecentVersion(content);
+            recentVersions.addAll(loaded.versions());
+            content = new BufferedDocument(recentVersions.getLast().content().createSnapshot());
             loaded.clients().forEach((key, record) -> updateClient(clients.addClient(key), record));
             resumeQueue();
             onGrowth.run();
         };
         if (base == null) {
             String user = firstClient == null ? Job.NO_USER : firstClient.user();
-            ContentLoader.loadContent(log, Job.createUnmetered(user), TaskClass.SEQUENCING, query, onLoaded, onFailure);
+            ContentLoader.loadContent(
+                    log,
+                    Job.createUnmetered(user),
+                    TaskClass.SMALL_LOAD,
+                    TaskClass.SEQUENCING,
+                    query,
+                    onLoaded,
+                    onFailure);
         } else {
             // Only the latest entries are replayed, so the document need not wait behind large loads.
             log.getTasks().readCommitted(TaskClass.LOOKUP, query, onLoaded, onFailure);
@@ -154,6 +166,10 @@ final class DocumentSequencer {
         return content == null ? null : content.createSnapshot();
     }
 
+    boolean isLoading() {
+        return content == null;
+    }
+
     /** Returns whether the store and the overlay hold everything that a successor of this sequencer would need. */
     boolean isIdle() {
         return !paused && !draining && queue.isIdle() && log.getUncommittedCount() == 0;
@@ -171,8 +187,7 @@ final class DocumentSequencer {
             recentEntries.dropEntriesThrough(seq);
             clients.removeUnusedState(log, recentEntries, cutoffNanos);
             // A version costs the copy of each edited leaf, which only a conflict check repays.
-            if (recorder.hasSeveralClients()
-                    || log.getCommittedHead().conflicts().reportedSeq() > 0) {
+            if (expectsChecks()) {
                 addRecentVersion(Objects.requireNonNull(content));
             } else {
                 recentVersions.clear();
@@ -184,8 +199,13 @@ final class DocumentSequencer {
         return List.copyOf(recentVersions);
     }
 
+    private boolean expectsChecks() {
+        return recorder.hasSeveralClients()
+                || log.getCommittedHead().conflicts().reportedSeq() > 0;
+    }
+
     private void addRecentVersion(BufferedDocument current) {
-        if (recentVersions.size() == MAX_RECENT_VERSION_COUNT) {
+        while (recentVersions.size() >= MAX_RECENT_VERSION_COUNT) {
             recentVersions.remove();
         }
         recentVersions.add(new DocumentVersion(recentEntries.getHeadSeq(), current.createSnapshot()));

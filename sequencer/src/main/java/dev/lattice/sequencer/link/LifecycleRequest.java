@@ -135,6 +135,7 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
             ContentLoader.loadContent(
                     document,
                     respond.job(),
+                    TaskClass.LOOKUP,
                     TaskClass.CONTENT,
                     reader -> reader.readContent(assignedSeq, null).hasSuggestion(),
                     onChecked,

@@ -186,10 +186,11 @@ final class LiveSession implements LinkListener {
 
     private void resumeSubscription(Subscription subscription, DocumentLog document, GatewayMessage.Subscribe message) {
         if (isCurrent(subscription)) {
-            service.getTopic(document).addSubscription(subscription, message.afterSeq());
+            // The load starts first, so that the conflict checks which the subscription resumes wait for it.
             if (message.expectsEdits()) {
                 context.activeDocuments().preloadDocument(document);
             }
+            service.getTopic(document).addSubscription(subscription, message.afterSeq());
         }
     }
 

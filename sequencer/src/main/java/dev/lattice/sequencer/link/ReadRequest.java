@@ -105,6 +105,7 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
         ContentLoader.loadContent(
                 document,
                 respond.job(),
+                TaskClass.LOOKUP,
                 TaskClass.CONTENT,
                 reader -> readVersion(
                         reader,

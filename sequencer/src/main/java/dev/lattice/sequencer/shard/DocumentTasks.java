@@ -97,11 +97,13 @@ public final class DocumentTasks {
     /** Returns whether this node has a backlog of the reads for which opens and keystrokes wait, as after an owner change. */
     public boolean hasLoadBacklog() {
         return shard.node.getTaskQueue(TaskClass.SEQUENCING).permits().getWaitingCount() > 0
-                || !shard.node.getTaskQueue(TaskClass.LOOKUP).permits().hasSpareCapacity()
-                || !shard.node
-                        .getTaskQueue(TaskClass.SUBSCRIPTION_LOOKUP)
-                        .permits()
-                        .hasSpareCapacity();
+                || !hasSpareCapacity(TaskClass.SMALL_LOAD)
+                || !hasSpareCapacity(TaskClass.LOOKUP)
+                || !hasSpareCapacity(TaskClass.SUBSCRIPTION_LOOKUP);
+    }
+
+    private boolean hasSpareCapacity(TaskClass taskClass) {
+        return shard.node.getTaskQueue(taskClass).permits().hasSpareCapacity();
     }
 
     boolean isIdle() {

@@ -19,7 +19,9 @@ public enum TaskClass {
     CONFLICT_QUERY(2, 2),
     /** The check of one user's large or old edits. */
     COSTLY_CHECK(2, 1),
-    /** Work for which a document's keystrokes wait: loading it, or preparing a large edit. */
+    /** The load of a small document for its edits. Thousands arrive after an owner change, and no lookup may wait for them. */
+    SMALL_LOAD(32, 8),
+    /** Work for which a document's keystrokes wait: loading a large one, or preparing a large edit. */
     SEQUENCING(4, 1),
     /** Other work in proportion to the size of a document. */
     CONTENT(4, 1),

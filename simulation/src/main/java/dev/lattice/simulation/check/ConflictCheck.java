@@ -6,6 +6,7 @@ import dev.lattice.conflict.OpenConflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.sequencer.conflict.CachedVersions;
 import dev.lattice.sequencer.conflict.ConflictChecker;
 import dev.lattice.sequencer.conflict.StoredEditLog;
 import dev.lattice.store.AttachedProvenances;
@@ -72,7 +73,7 @@ final class ConflictCheck {
                 0,
                 documentId,
                 List.copyOf(recordsByLogIndex.values()));
-        var log = new StoredEditLog(reader, List.of(), edits);
+        var log = new StoredEditLog(reader, new CachedVersions(), edits);
         ConflictDetector detector = ConflictDetector.create(log, 1);
         detector.advanceTo(log, edits.size() + 1L);
         List<OpenConflict> expected = detector.listConflicts();
