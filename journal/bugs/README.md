@@ -300,6 +300,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [redline-credits-deletion-to-restorer](redline-credits-deletion-to-restorer.md) | two restores gave a deletion to the restorer |
 | [redline-credits-inherited-format](redline-credits-inherited-format.md) | a redline credited a format to the user who retyped a number in it |
 | [redline-joins-unrelated-clauses](redline-joins-unrelated-clauses.md) | a deleted clause and a new subclause showed as one line with a changed level |
+| [refused-coordinator-was-ready](refused-coordinator-was-ready.md) | a rolling upgrade from below level 4 stopped every coordinator |
 | [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
 | [reload-after-restore-loses-text](reload-after-restore-loses-text.md) | the editor advised a reload that discards the only copy |
 | [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |

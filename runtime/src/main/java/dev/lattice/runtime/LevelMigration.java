@@ -55,9 +55,9 @@ public final class LevelMigration {
                 onDone);
     }
 
-    /** Throws on the event loop if sequencers run below the lowest level. It changes nothing. */
-    public void checkLevel() {
-        readOutdatedConfig(config -> requireStoppedCluster(stoppedConfig -> {}, () -> {}), () -> {});
+    /** Throws on the event loop if sequencers run below the lowest level, and otherwise runs {@code onPassed}. It changes nothing. */
+    public void checkLevel(Runnable onPassed) {
+        readOutdatedConfig(config -> requireStoppedCluster(stoppedConfig -> onPassed.run(), onPassed), onPassed);
     }
 
     private void requireStoppedCluster(Consumer<ClusterConfig> onStopped, Runnable onSupported) {

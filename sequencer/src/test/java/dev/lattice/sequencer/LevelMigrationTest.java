@@ -53,11 +53,12 @@ class LevelMigrationTest {
         if (raisesLevel) {
             createMigration("a").raiseLevel(doneCount::incrementAndGet);
         } else {
-            createMigration("a").checkLevel();
+            createMigration("a").checkLevel(doneCount::incrementAndGet);
         }
 
         assertThatThrownBy(() -> simulation.runFor(TEST_DURATION))
                 .hasStackTraceContaining("The sequencers [old] run at featureLevel=3");
+        assertThat(doneCount).hasValue(0);
         assertThat(readLevel()).isEqualTo(3);
     }
 
@@ -79,10 +80,11 @@ class LevelMigrationTest {
     void checkLeavesLevelOfStoppedCluster() {
         storeLevel(3);
 
-        createMigration("a").checkLevel();
+        createMigration("a").checkLevel(doneCount::incrementAndGet);
         simulation.runFor(TEST_DURATION);
 
         assertThat(readLevel()).isEqualTo(3);
+        assertThat(doneCount).hasValue(1);
     }
 
     private LevelMigration createMigration(String host) {

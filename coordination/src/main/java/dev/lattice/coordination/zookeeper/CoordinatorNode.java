@@ -16,6 +16,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final MemberSupervisor supervisor;
     private final ControlServer controlServer;
     private final ZooKeeperMetadataStore store;
+    private volatile boolean isLevelChecked;
 
     private CoordinatorNode(CoordinatorSettings settings, MemberDisk disk, EventLoop loop) throws IOException {
         MemberAddress self = settings.ensemble().getMember(settings.address());
@@ -51,7 +52,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 .description("0 while this coordinator's disk stalls or fails")
                 .register(metrics);
         loop.execute(() -> new Placement(loop, node.store, settings.placement(), metrics, node::isLeader).start());
-        loop.execute(new LevelMigration(loop, node.store)::checkLevel);
+        loop.execute(() -> new LevelMigration(loop, node.store).checkLevel(() -> node.isLevelChecked = true));
         return node;
     }
 
@@ -65,7 +66,11 @@ public final class CoordinatorNode implements AutoCloseable {
         if (report.diskFailing()) {
             return Optional.of("its disk is stalled or failing");
         }
-        return report.state().isServing() ? Optional.empty() : Optional.of("it is in no quorum");
+        if (!report.state().isServing()) {
+            return Optional.of("it is in no quorum");
+        }
+        // A failed check halts this member, and a rolling upgrade must not have stopped the next one by then.
+        return isLevelChecked ? Optional.empty() : Optional.of("it is checking the cluster's feature level");
     }
 
     public boolean isLeader() {
