@@ -409,6 +409,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [undo-restores-orphan](undo-restores-orphan.md) | an undo put a word of a deleted clause before the next clause, unmarked |
 | [undo-reverts-equal-change](undo-reverts-equal-change.md) | an undo reverted another user's equal line join or format, unmarked |
 | [reopened-conflict-lacks-wordings](reopened-conflict-lacks-wordings.md) | after a failover, the undo of a choice brought back no wordings |
+| [restore-spills-covered-log](restore-spills-covered-log.md) | a restore filled its temporary directory with log that its base copies already held |
 | [undeclared-moves-lose-marks](undeclared-moves-lose-marks.md) | reverts, copies and pastes over HTTP lost their marks |
 | [undo-reverts-format](undo-reverts-format.md) | an undo reverted another user's bold, italic, underline, link or heading, unmarked |
 | [undo-reverts-saved-deletion](undo-reverts-saved-deletion.md) | the undo of a revision or a move brought back a deleted word, or repeated the clause, unmarked |

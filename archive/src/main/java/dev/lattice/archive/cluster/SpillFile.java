@@ -38,7 +38,10 @@ public final class SpillFile implements AutoCloseable {
             Channels.newOutputStream(channel.position(offset)).write(value);
             return () -> readValue(channel, offset, length);
         } catch (IOException exception) {
-            throw new UncheckedIOException("Cannot write to a temporary file", exception);
+            throw new UncheckedIOException(
+                    "Cannot write byteCount=%d to a temporary file in java.io.tmpdir=%s: %s"
+                            .formatted(byteCount, System.getProperty("java.io.tmpdir"), exception.getMessage()),
+                    exception);
         }
     }
 

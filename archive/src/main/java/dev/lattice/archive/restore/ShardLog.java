@@ -93,7 +93,10 @@ final class ShardLog {
             return;
         }
         if (page != null && segment.timeMillis() <= targetMillis && undatedEntries.isEmpty()) {
-            buffer.writeRaw(page.entries());
+            // The scan starts at the oldest base copy of any shard, so this one may already reflect the page.
+            if (cursor.index() > index) {
+                buffer.writeRaw(page.entries());
+            }
         } else if (page != null) {
             LogPage.visitEntries(page.entries(), this::addEntryByTime);
         }
