@@ -75,4 +75,22 @@ a slow test misses it. The wordings had replaced it in 12 of 24 trials.
 | A lossy case of `SiteTest` | The test named the site that yields, which depends on who notices the losses first |
 | Five seeds of `SeedSearchTest`, and `CellTest` | Disputes were logged every 5 s instead of every second. That change was reverted |
 
-No whole run has been timed on 2 cores.
+## Repetitions
+
+The whole run passed four times in a row on 32 cores, in 693 to 808 s; the last was on `8caffda7`. These tests had failed without a proven cause. The journal's other failures of tests in CI each have one, and a fix.
+
+| Test | Its failure | Passes in a row on `c0c316fb`, on 2 cores |
+|---|---|---|
+| "two users who backspace over one number", three orders in Chromium | The likeliest cause of the failure in `editor` | 20 |
+| `BackupTest.transfersHistoryThatIsTwiceTheHeap` | 429, whose cause was only computed | 8 of the planned 20. That cause needs a fast machine, so these runs say little about it |
+| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | None of the planned 20. It passed once on `8caffda7`, in 288 s |
+| `SiteTest.slowOrLossyLink…` | 227 ms, on a flush rule that was then replaced | Not repeated here |
+
+On 2 cores, a fresh clone of `8caffda7` built in 89 s. Its five longest suites passed: `java-cli` in 592 s, `java-backup` in 654, `sdk` in 557, `upgrade` in 288 and `firefox-3` in 745, against a limit of 1,800 each. No whole run on 2 cores has ended yet.
+
+## The testers' scripts
+
+Of the 109 scripts for the bugs of 0.3.0, 105 pass on `8caffda7`. Three need nodes below level 4 beside this release, and one the conflict reports of the SDK of 0.2.0; both were [removed](lowest-level.md). One of the three showed [a bug](bugs/refused-coordinator-was-ready.md).
+
+Ten passed only in a second run. One had lacked `nft`. Four were adapted, because they searched files for text that is now compressed, or read the old backup format.
+In five, a sequencer never registered. The one set of logs that was kept had "Address already in use": a script does not wait for the nodes that it kills, and their ports were seen to outlive it. The second run waited for the ports. That error now names the port.
