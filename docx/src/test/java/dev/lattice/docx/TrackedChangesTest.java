@@ -185,6 +185,27 @@ class TrackedChangesTest {
         assertThat(describeSuggestions(result)).containsExactly("word:Untracked change \uFFFC|2 {}");
     }
 
+    @Test
+    void importsADeletedReferenceAsOne() {
+        Delta sent = suggestEdit(
+                CONTRACT, Delta.builder().retain(51).insert("law").delete(1).build(), "a", "ann");
+
+        assertThat(describeSuggestions(decodeContent(TestFile.importExport(sent))))
+                .containsExactly("word:ann \uFFFC|law {}");
+        assertThat(compareDrafts(sent, sent, author -> author).edit()).isEqualTo(Delta.EMPTY);
+    }
+
+    @Test
+    void suggestsATableOfExistingTextSoThatARejectionLeavesNothing() {
+        Delta sent = Delta.builder().insert("Fee 100\nSigned.\n").build();
+        Delta returned = sent.compose(Delta.insertAt(4, "\n", Attributes.of("cell", "t/a/x")));
+
+        Delta edit = compareDrafts(sent, returned, author -> "sam").edit();
+
+        SuggesterRules.validateEdit(edit, Document.fromContent(sent), "sam");
+        assertThat(resolve(sent.compose(edit), Decision.REJECT, id -> true)).isEqualTo(sent);
+    }
+
     private static DraftComparison.Result compareDrafts(
             Delta sent, Delta returned, UnaryOperator<String> selectAuthor) {
         return DraftComparison.compareDrafts(

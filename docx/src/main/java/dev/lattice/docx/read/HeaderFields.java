@@ -66,7 +66,8 @@ final class HeaderFields {
                         || element.name().equals("instrText")
                         || (isInInstruction && element.name().equals("t")));
         depth = type.equals("end") ? Math.max(0, depth - 1) : depth;
-        return isDropped
+        // Rejecting the deletion of an instruction would restore one that was not checked.
+        return isDropped || element.name().equals("delInstrText")
                 ? Element.ABSENT
                 : element.withChildren(element.children().stream()
                         .flatMap(child ->

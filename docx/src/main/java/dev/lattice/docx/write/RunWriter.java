@@ -35,6 +35,8 @@ final class RunWriter {
     private final Map<StyleKey, String> styleMarkups = new HashMap<>();
     private boolean isInContents;
     private boolean isInDeletion;
+    private String linkTarget = "";
+    private String linkEndTag = "";
 
     RunWriter(ExportContext context, XmlWriter xml, Relationships relationships, NoteWriter notes, int partIndex) {
         this.context = context;
@@ -78,6 +80,7 @@ final class RunWriter {
                 offset += run.length();
             }
         }
+        selectLink("", "");
         context.comments.finishLine(xml, line, offset);
     }
 
@@ -114,23 +117,14 @@ final class RunWriter {
                         ? ExportContext.getBookmarkName(target)
                         : "";
         String instruction = entry.getAttribute("field");
-        String endTag = "";
-        if (run.attributes().getValue("link") instanceof String link) {
-            Optional<String> id = relationships.addLink(link);
-            if (id.isPresent()) {
-                xml.appendMarkup("<w:hyperlink r:id=\"" + id.get() + "\">");
-                endTag = "</w:hyperlink>";
-            } else {
-                xml.appendMarkup("<w:fldSimple w:instr=\"")
-                        .appendText("HYPERLINK \"" + link.replace("\\", "\\\\").replace("\"", "\\\"") + "\"")
-                        .appendMarkup("\">");
-                endTag = "</w:fldSimple>";
-            }
-        } else if (!targetName.isEmpty() && instruction.isEmpty()) {
-            xml.appendMarkup("<w:hyperlink w:anchor=\"" + targetName + "\">");
-            endTag = "</w:hyperlink>";
+        String url = run.attributes().getString("link");
+        // LibreOffice drops a link to a fragment if it has a tracked change beside other runs.
+        boolean isSeparate = run.attributes().hasSuggestion() && url.contains("#");
+        if (isSeparate) {
+            selectLink("", "");
         }
-        endTag = context.revisions.startRuns(xml, run.attributes()) + endTag;
+        selectLink(url, instruction.isEmpty() ? targetName : "");
+        String endTag = context.revisions.startRuns(xml, run.attributes());
         isInDeletion = SuggestionMark.isDeleted(run.attributes());
         // An update of the field would discard what a user has typed into its result.
         boolean isField = run.text().equals(entry.getAttribute("result"))
@@ -159,7 +153,36 @@ final class RunWriter {
             writeFieldCharacter("end", "");
         }
         xml.appendMarkup(endTag);
+        if (isSeparate) {
+            selectLink("", "");
+        }
         isInDeletion = false;
+    }
+
+    /**
+     * Ends the open link and starts another, unless it is the same: LibreOffice extends a link that has an element for each run.
+     *
+     * @param bookmarkName the target if {@code url} is empty, or empty for no link
+     */
+    private void selectLink(String url, String bookmarkName) {
+        String target = url.isEmpty() ? bookmarkName : url;
+        if (target.equals(linkTarget)) {
+            return;
+        }
+        xml.appendMarkup(linkEndTag);
+        linkTarget = target;
+        linkEndTag = target.isEmpty() ? "" : "</w:hyperlink>";
+        Optional<String> id = url.isEmpty() ? Optional.empty() : relationships.addLink(url);
+        if (id.isPresent()) {
+            xml.appendMarkup("<w:hyperlink r:id=\"" + id.get() + "\">");
+        } else if (!url.isEmpty()) {
+            xml.appendMarkup("<w:fldSimple w:instr=\"")
+                    .appendText("HYPERLINK \"" + url.replace("\\", "\\\\").replace("\"", "\\\"") + "\"")
+                    .appendMarkup("\">");
+            linkEndTag = "</w:fldSimple>";
+        } else if (!bookmarkName.isEmpty()) {
+            xml.appendMarkup("<w:hyperlink w:anchor=\"" + bookmarkName + "\">");
+        }
     }
 
     /** Writes the character that {@code symbol} was imported as with the code and the font of the source. */

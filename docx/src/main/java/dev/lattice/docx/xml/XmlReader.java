@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses one part into {@link Element}s, in metered memory. Strict and transitional namespaces give the same names. */
 public final class XmlReader {
     private static final Set<String> TEXT_ELEMENTS =
-            Set.of("t", "delText", "instrText", "m:t", "other:posOffset", "other:align");
+            Set.of("t", "delText", "instrText", "delInstrText", "m:t", "other:posOffset", "other:align");
     private static final Set<String> THREAD_ATTRIBUTES = Set.of("paraId", "paraIdParent", "done");
     static final int ELEMENT_BYTES = 120;
     static final int STRING_BYTES = 64;
