@@ -3,7 +3,7 @@
 import { Delta, type Attributes, type Op } from "../delta/delta.js";
 import { type Edit, getOpLength, type RangeReader } from "../delta/edit.js";
 import { getRunText } from "../delta/runs.js";
-import { applyChange, listSuggestionMarks, removeMark, revertFormats } from "./marks.js";
+import { applyChange, listSuggestionMarks, revertMarks } from "./marks.js";
 
 const SLICE_LENGTH = 256;
 
@@ -32,7 +32,7 @@ export function createSeparators(edit: Edit, readBase: RangeReader, insertion: s
     if (newline === undefined) return;
     const cell = newline.ins === undefined ? "" : getOriginalCell(newline);
     for (const { baseIndex, resultIndex } of cell === "" ? [] : splits) {
-      const original = revertMarks(findNewline(baseIndex, Infinity)!);
+      const original = revertAllMarks(findNewline(baseIndex, Infinity)!);
       if (original.cell === cell) continue;
       separators.retain(resultIndex - separatedIndex);
       separators.insert("\n", applyChange(original, { template: null, ins: insertion }));
@@ -64,12 +64,9 @@ export function createSeparators(edit: Edit, readBase: RangeReader, insertion: s
 
 /** Returns the cell that `newline` has once its suggested formats are rejected. */
 export function getOriginalCell(newline: Attributes): string {
-  return (revertMarks(newline).cell as string | undefined) ?? "";
+  return (revertAllMarks(newline).cell as string | undefined) ?? "";
 }
 
-function revertMarks(attributes: Attributes): Attributes {
-  return listSuggestionMarks(attributes).reduce(
-    (result, mark) => removeMark(revertFormats(result, mark), mark),
-    attributes,
-  );
+function revertAllMarks(attributes: Attributes): Attributes {
+  return revertMarks(attributes, listSuggestionMarks(attributes));
 }

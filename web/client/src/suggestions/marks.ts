@@ -90,6 +90,21 @@ export function revertFormats(attributes: Attributes, mark: SuggestionMark): Att
   return applyChange(attributes, Object.fromEntries(applied.map(([key, { oldValue }]) => [key, oldValue])));
 }
 
+/**
+ * Returns `attributes` without `marks` and their formats. An undo can reopen a format that a later one is based on, so the marks
+ * whose values are in effect go first.
+ */
+export function revertMarks(attributes: Attributes, marks: readonly SuggestionMark[]): Attributes {
+  let result = attributes;
+  const isInEffect = ({ changes }: SuggestionMark) =>
+    [...changes].every(([key, { newValue }]) => (result[key] ?? null) === newValue);
+  for (const remaining = [...marks]; remaining.length > 0;) {
+    const [mark] = remaining.splice(Math.max(remaining.findIndex(isInEffect), 0), 1);
+    result = removeMark(revertFormats(result, mark!), mark!);
+  }
+  return result;
+}
+
 /** Omits a change that the schema does not allow. */
 function parseMark(key: string, value: string): SuggestionMark {
   if (key === INSERTION_KEY) {

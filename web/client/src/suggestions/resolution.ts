@@ -4,7 +4,7 @@ import { getOpLength } from "../delta/edit.js";
 import { isValidOnText } from "../delta/prepare-edit.js";
 import { getOriginalCell } from "./cell-separation.js";
 import { findKeptNewlines, type Line, mergeInsertions } from "./kept-newlines.js";
-import { applyChange, listSuggestionMarks, removeMark, revertFormats, type SuggestionMark } from "./marks.js";
+import { applyChange, listSuggestionMarks, removeMark, revertMarks, type SuggestionMark } from "./marks.js";
 
 /** "withdraw" rejects for a suggester, who cannot leave the newline of a cell behind. */
 export type Decision = "accept" | "reject" | "withdraw";
@@ -16,7 +16,8 @@ export function resolveSuggestions(
   isSelected: (mark: SuggestionMark) => boolean,
 ): Delta {
   const deletedKind = decision === "accept" ? "deletion" : "insertion";
-  const listSelected = (attributes: Attributes | undefined) => listSuggestionMarks(attributes).filter(isSelected);
+  const listSelected = (attributes: Attributes | undefined) =>
+    selectMarks(listSuggestionMarks(attributes), decision, isSelected);
   const isDeleted = (attributes: Attributes | undefined) =>
     listSelected(attributes).some(({ kind }) => kind === deletedKind);
   const mayKeepNewlines =
@@ -37,7 +38,7 @@ export function resolveSuggestions(
       } else if (keptChange === undefined && isDeleted(attributes)) {
         edit.delete(text.length);
       } else {
-        const resolved = marks.reduce((result, mark) => resolveMark(result, mark, decision, text), attributes);
+        const resolved = resolveMarks(attributes, marks, decision, text);
         edit.retain(text.length, Delta.AttributeMap.diff(attributes, { ...resolved, ...keptChange }));
       }
     }
@@ -49,14 +50,31 @@ function splitAtNewlines(text: string): string[] {
   return text.match(/\n|[^\n]+/g) ?? [];
 }
 
+/** If a suggester has two marks for one format, it can only withdraw all of its formats of that character. */
+function selectMarks(
+  marks: SuggestionMark[],
+  decision: Decision,
+  isSelected: (mark: SuggestionMark) => boolean,
+): SuggestionMark[] {
+  const selected = marks.filter(isSelected);
+  if (decision !== "withdraw" || selected.length === 0) return selected;
+  const formats = marks.filter(({ kind, author }) => kind === "format" && author === selected[0]!.author);
+  const keys = formats.flatMap(({ changes }) => [...changes.keys()]);
+  const selectsAll = new Set(keys).size < keys.length && selected.some((mark) => formats.includes(mark));
+  return marks.filter((mark) => selected.includes(mark) || (selectsAll && formats.includes(mark)));
+}
+
 /** Sets no format that is invalid on `text`. */
-function resolveMark(attributes: Attributes, mark: SuggestionMark, decision: Decision, text: string): Attributes {
-  const changes = [...mark.changes].filter(([key]) => isValidOnText(key, text));
-  const resolved =
-    decision === "accept"
-      ? applyChange(attributes, Object.fromEntries(changes.map(([key, { newValue }]) => [key, newValue])))
-      : revertFormats(attributes, { ...mark, changes: new Map(changes) });
-  return removeMark(resolved, mark);
+function resolveMarks(attributes: Attributes, marks: SuggestionMark[], decision: Decision, text: string): Attributes {
+  const validMarks = marks.map((mark) => ({
+    ...mark,
+    changes: new Map([...mark.changes].filter(([key]) => isValidOnText(key, text))),
+  }));
+  if (decision !== "accept") return revertMarks(attributes, validMarks);
+  return validMarks.reduce((result, mark) => {
+    const values = Object.fromEntries([...mark.changes].map(([key, { newValue }]) => [key, newValue]));
+    return removeMark(applyChange(result, values), mark);
+  }, attributes);
 }
 
 function listLines(runs: readonly Op[], decision: Decision, isDeleted: (attributes: Attributes) => boolean): Line[] {

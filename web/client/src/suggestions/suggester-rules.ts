@@ -2,14 +2,7 @@
 import { Delta, type Attributes } from "../delta/delta.js";
 import { type Edit, getOpLength, type RangeReader } from "../delta/edit.js";
 import { createSeparators } from "./cell-separation.js";
-import {
-  applyChange,
-  isInsertedBy,
-  listSuggestionMarks,
-  removeMark,
-  revertFormats,
-  type SuggestionMark,
-} from "./marks.js";
+import { applyChange, isInsertedBy, listSuggestionMarks, revertMarks, type SuggestionMark } from "./marks.js";
 
 /** Returns whether rejecting the suggestions of `user` gives the same content after `edit` as before it. */
 export function isSuggesterEdit(edit: Edit, readBase: RangeReader, user: string): boolean {
@@ -54,7 +47,8 @@ function sharesAddedKey(mark: SuggestionMark, oldMarks: SuggestionMark[], newMar
 
 /** Rejects the deletions and formats that `user` has suggested. */
 function rejectMarks(attributes: Attributes, marks: readonly SuggestionMark[], user: string): Attributes {
-  return marks
-    .filter(({ kind, author }) => kind !== "insertion" && author === user)
-    .reduce((result, mark) => removeMark(revertFormats(result, mark), mark), attributes);
+  return revertMarks(
+    attributes,
+    marks.filter(({ kind, author }) => kind !== "insertion" && author === user),
+  );
 }

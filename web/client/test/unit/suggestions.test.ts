@@ -107,6 +107,18 @@ it("permits a suggester to withdraw any one of its suggestions", () => {
   }
 });
 
+it.for(["a", "z"])("rejects a reopened format together with the later one, %s, that is based on it", (id) => {
+  // An editor has accepted the level 1, and has undone that after the level 2 was suggested.
+  const marks = { "format:m": "sam\tindent\t\t1", [`format:${id}`]: "sam\tindent\t1\t2" };
+  const content = new Delta().insert("\n", { indent: 2, ...marks });
+
+  expect(content.compose(resolveOwn(content, "reject"))).toEqual(new Delta().insert("\n"));
+  for (const withdrawnId of ["m", id]) {
+    const edit = resolveSuggestions(content.ops, "withdraw", (mark) => mark.id === withdrawnId);
+    expect(isPermitted(content, edit)).toBe(true);
+  }
+});
+
 it("starts a suggested cell on a line of its own", () => {
   const content = new Delta().insert("Pay 250\n");
   const cell = new Delta().retain(4).insert("\n", { cell: "t/0/0", ins: "a:sam" });

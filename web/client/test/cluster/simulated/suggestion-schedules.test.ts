@@ -1,4 +1,4 @@
-import { expect, it } from "vitest";
+import { expect, it, vi } from "vitest";
 import { TEST_SEED } from "../../../../test-support/seed.js";
 import { Delta } from "../../../src/delta/delta.js";
 import type { LatticeDocument } from "../../../src/types.js";
@@ -10,7 +10,7 @@ useSimulator();
 
 const SEED_COUNT = Number(process.env.LATTICE_SCHEDULE_COUNT ?? 20);
 /** Each of these has found a fault. */
-const REGRESSION_SEEDS = [1025, 1294, 1361];
+const REGRESSION_SEEDS = [1025, 1294, 1361, 5399];
 const SEEDS = [...Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index), ...REGRESSION_SEEDS];
 const ROUND_COUNT = 5;
 const ACTIONS_PER_ROUND = 8;
@@ -26,6 +26,11 @@ class Schedule {
 
   constructor(seed: number) {
     this.random = new RandomEdits(seed);
+    // The order of a character's marks depends on their IDs.
+    const idRandom = new RandomEdits(seed);
+    vi.spyOn(crypto, "getRandomValues").mockImplementation((bytes) =>
+      (bytes as Uint8Array<ArrayBuffer>).map(() => idRandom.drawInteger(256)),
+    );
     const createLine = (index: number) => `Pay <${this.#drawLetters(index, 3)} ${this.#drawLetters(index, 2)}> now.\n`;
     this.original = new Delta().insert(createLine(0) + createLine(1));
   }
@@ -70,12 +75,17 @@ class Schedule {
       const isEditor = document.role !== "suggester";
       if (random.drawInteger(4) === 0) document.disconnect();
       const before = document.getContents();
+      const markedText = document
+        .getConflicts()
+        .map(({ text }) => text)
+        .join();
       const action = random.drawItem(["suggest", "suggest", "suggest", "accept", "accept", "reject", "undo", "redo"]);
       if (action === "undo" || action === "redo") document[action]();
       else if (action === "reject") document.rejectSuggestions(this.drawIds(document));
       else if (action === "accept" && isEditor && oracle) document.acceptSuggestions(this.drawIds(document));
       else this.suggestEdit(document);
-      if (isEditor && action !== "suggest") oracle?.recordDecision(document.clientId, before, document.getContents());
+      if (isEditor && action !== "suggest")
+        oracle?.recordDecision(document.clientId, before, document.getContents(), markedText);
       await scenario.cluster.advanceTime(random.drawItem([1, 100, 1500]));
     }
     for (const document of documents) document.reconnect();

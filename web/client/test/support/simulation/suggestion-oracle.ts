@@ -30,16 +30,19 @@ export class SuggestionOracle {
   readonly #loggedKeys = new Set<string>();
   /** By client and character, the keys of the marks that it had before the client's decisions of this round. */
   readonly #resolvedKeys = new Map<string, string[]>();
+  /** The characters that an editor has deleted in this round although it had their conflict on screen. */
+  readonly #deletedInConflict = new Set<string>();
   /** By client, the characters whose insertion it has accepted and has not undone in this round. */
   readonly #acceptedInsertions = new Map<string, Set<string>>();
 
-  /** Call with the screens of an editor before and after a decision, an undo or a redo. */
-  recordDecision(clientId: string, before: Delta, after: Delta): void {
+  /** Call with the screens of an editor before and after a decision, an undo or a redo, and the text that was marked before it. */
+  recordDecision(clientId: string, before: Delta, after: Delta, markedText: string): void {
     const [oldCharacters, characters] = [readCharacters(before), readCharacters(after)];
     const accepted = this.#acceptedInsertions.get(clientId) ?? new Set();
     this.#acceptedInsertions.set(clientId, accepted);
     for (const character of accepted) if (!isUndisputed(characters.get(character))) accepted.delete(character);
     for (const [character, attributes] of oldCharacters) {
+      if (markedText.includes(character) && !characters.has(character)) this.#deletedInConflict.add(character);
       const keys = Object.keys(attributes).filter((key) => key.includes(":") && !characters.get(character)?.[key]);
       this.#resolvedKeys.set(clientId + character, keys.concat(this.#resolvedKeys.get(clientId + character) ?? []));
     }
@@ -85,10 +88,11 @@ export class SuggestionOracle {
     for (const [character, fault] of faults)
       if (characters.has(character) === fault.includes("deleted")) faults.delete(character);
     for (const character of [...this.#acceptedInsertions.values()].flatMap((accepted) => [...accepted]))
-      if (deletedInsertions.has(character) && !characters.has(character))
+      if (deletedInsertions.has(character) && !characters.has(character) && !this.#deletedInConflict.has(character))
         faults.set(character, "was accepted and is absent");
     this.#acceptedInsertions.clear();
     this.#resolvedKeys.clear();
+    this.#deletedInConflict.clear();
     for (const [character, attributes] of characters) {
       for (const format of changed.has(character) ? listDirectFormats(attributes) : [])
         if (!this.#reviewedFormats.has(character + format)) faults.set(character, `has the unreviewed ${format}`);
@@ -97,11 +101,13 @@ export class SuggestionOracle {
   }
 }
 
-/** Returns the formats of a character that is no suggested insertion, apart from those that a suggestion names. */
+/** Returns the formats of a character that is no suggested insertion, apart from the suggested ones. */
 function listDirectFormats(attributes: Attributes): string[] {
   const marks = Object.entries(attributes).flatMap(([key, value]) => (key.startsWith("format:") ? String(value) : []));
+  const isSuggested = (key: string) =>
+    marks.some((mark) => new RegExp(`\\t${key}\\t[^\\t]*\\t${String(attributes[key])}(\\t|$)`).test(mark));
   return ["bold", "link"]
-    .filter((key) => !attributes.ins && attributes[key] && !marks.some((mark) => mark.includes(`\t${key}\t`)))
+    .filter((key) => !attributes.ins && attributes[key] && !isSuggested(key))
     .map((key) => `${key}=${String(attributes[key])}`);
 }
 

@@ -101,7 +101,9 @@ final class SuggestionRules {
         }
         boolean isFormatFirst = format.getEdit().seq < deletion.getEdit().seq;
         IdList removed = shared.intersect(format.formatted).intersect(deletion.removed);
-        return selectDeletedIds(removed.subtract(window.selectPresent(removed)), attributes -> {
+        // Text that has returned before a decision arrives lacks that decision, and may be deleted again with its mark.
+        IdList lost = isFormatFirst ? removed.subtract(window.selectPresent(removed)) : removed;
+        return selectDeletedIds(lost, attributes -> {
             // If an undo has reverted the format, the deletion applies to what its author saw.
             boolean isInEffect = !isFormatFirst
                     || attributes.computeChange(attributes.applyChange(format.format)).toMap().keySet().stream()

@@ -116,10 +116,6 @@ final class CellSeparator {
     }
 
     private static Attributes revertMarks(Attributes attributes) {
-        Attributes result = attributes;
-        for (SuggestionMark mark : SuggestionMark.listMarks(attributes)) {
-            result = mark.revertFormats(result).without(mark.getKey());
-        }
-        return result;
+        return SuggestionMark.revertMarks(attributes, SuggestionMark.listMarks(attributes));
     }
 }

@@ -89,13 +89,12 @@ public final class SuggesterRules {
 
     /** Rejects the deletions and formats that {@code user} has suggested. */
     private static Attributes rejectMarks(Attributes attributes, List<SuggestionMark> marks, String user) {
-        Attributes result = attributes;
-        for (SuggestionMark mark : marks) {
-            if (mark.kind() != Kind.INSERTION && mark.author().equals(user)) {
-                result = mark.revertFormats(result).without(mark.getKey());
-            }
-        }
-        return result;
+        return SuggestionMark.revertMarks(
+                attributes,
+                marks.stream()
+                        .filter(mark ->
+                                mark.kind() != Kind.INSERTION && mark.author().equals(user))
+                        .toList());
     }
 
     private static void require(boolean isPermitted, String violation, int index) {

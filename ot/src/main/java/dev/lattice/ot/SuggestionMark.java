@@ -93,6 +93,23 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
         return result;
     }
 
+    /**
+     * Returns {@code attributes} without {@code marks} and their formats. An undo can reopen a format that a later one is based on, so
+     * the marks whose values are in effect go first.
+     */
+    static Attributes revertMarks(Attributes attributes, List<SuggestionMark> marks) {
+        Attributes result = attributes;
+        for (List<SuggestionMark> remaining = new ArrayList<>(marks); !remaining.isEmpty(); ) {
+            int index = 0;
+            while (index < remaining.size() && !remaining.get(index).isInEffect(result)) {
+                index++;
+            }
+            SuggestionMark mark = remaining.remove(index % remaining.size());
+            result = mark.revertFormats(result).without(mark.getKey());
+        }
+        return result;
+    }
+
     /** Returns what to display for {@code author}. {@code names} has the display names of users. */
     public static String getAuthorName(String author, Map<String, String> names) {
         return names.getOrDefault(
@@ -138,6 +155,11 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
             }
         }
         return result;
+    }
+
+    private boolean isInEffect(Attributes attributes) {
+        return changes.entrySet().stream()
+                .allMatch(entry -> Objects.equals(attributes.getValue(entry.getKey()), entry.getValue().newValue));
     }
 
     /** Omits a change that the schema does not allow. */

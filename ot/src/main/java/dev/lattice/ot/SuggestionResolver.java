@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,27 +68,48 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
 
     /** Sets no format that is invalid on {@code text}. */
     private Attributes resolveMarks(Attributes attributes, String text) {
-        Attributes result = attributes;
-        for (SuggestionMark mark : SuggestionMark.listMarks(attributes)) {
-            if (!isSelected.test(mark.getSuggestionId())) {
-                continue;
-            }
+        List<SuggestionMark> marks = selectMarks(SuggestionMark.listMarks(attributes));
+        for (SuggestionMark mark : marks) {
             if (mark.kind() == Kind.FORMAT) {
                 int kinds = text.chars()
                         .map(unit -> CharacterKinds.getKind((char) unit))
                         .reduce(0, (left, right) -> left | right);
                 mark.changes().keySet().removeIf(key -> (kinds & ~AttributeScope.fromKey(key).allowedKinds) != 0);
             }
-            if (decision == Decision.ACCEPT) {
-                for (var entry : mark.changes().entrySet()) {
-                    result = result.withValue(entry.getKey(), entry.getValue().newValue());
-                }
-            } else {
-                result = mark.revertFormats(result);
+        }
+        if (decision != Decision.ACCEPT) {
+            return SuggestionMark.revertMarks(attributes, marks);
+        }
+        Attributes result = attributes;
+        for (SuggestionMark mark : marks) {
+            for (var entry : mark.changes().entrySet()) {
+                result = result.withValue(entry.getKey(), entry.getValue().newValue());
             }
             result = result.without(mark.getKey());
         }
         return result;
+    }
+
+    /** If a suggester has two marks for one format, it can only withdraw all of its formats of that character. */
+    private List<SuggestionMark> selectMarks(List<SuggestionMark> marks) {
+        List<SuggestionMark> selected = marks.stream()
+                .filter(mark -> isSelected.test(mark.getSuggestionId()))
+                .toList();
+        if (decision != Decision.WITHDRAW || selected.isEmpty()) {
+            return selected;
+        }
+        List<SuggestionMark> formats = marks.stream()
+                .filter(mark -> mark.kind() == Kind.FORMAT
+                        && mark.author().equals(selected.get(0).author()))
+                .toList();
+        List<String> keys = formats.stream()
+                .flatMap(mark -> mark.changes().keySet().stream())
+                .toList();
+        boolean selectsAll =
+                Set.copyOf(keys).size() < keys.size() && selected.stream().anyMatch(formats::contains);
+        return marks.stream()
+                .filter(mark -> selected.contains(mark) || (selectsAll && formats.contains(mark)))
+                .toList();
     }
 
     private List<Line> listLines(Iterable<Component> content) {

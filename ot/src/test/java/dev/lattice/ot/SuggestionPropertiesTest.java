@@ -161,6 +161,22 @@ class SuggestionPropertiesTest {
     }
 
     @Test
+    void rejectsAReopenedFormatTogetherWithTheLaterOneThatIsBasedOnIt() {
+        for (String laterId : List.of("a", "z")) {
+            Attributes marks =
+                    Attributes.of("format:m", "sam\tindent\t\t1").with("format:" + laterId, "sam\tindent\t1\t2");
+            Document content = Document.fromContent(Delta.insertAt(0, "\n", marks.with("indent", 2)));
+            Delta withdrawal = new SuggestionResolver(Decision.WITHDRAW, "m:sam"::equals)
+                    .createEdit(content.toDelta().getComponents());
+
+            SuggesterRules.validateEdit(withdrawal, content, "sam");
+            assertThat(List.of(applyEdit(content, withdrawal), resolve(content, Decision.REJECT, id -> true)))
+                    .extracting(Document::toDelta)
+                    .containsOnly(Document.fromText("\n").toDelta());
+        }
+    }
+
+    @Test
     void rejectingARowKeepsItsCellsSoThatOtherTextStaysInThem() {
         Attributes inserted = Attributes.of("ins", "a:sam");
         Document content = Document.fromContent(Delta.builder()
