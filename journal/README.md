@@ -48,6 +48,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [contract-structure](contract-structure.md) | Numbering, references, tables, notes and images as attributes of one flat sequence |
 | [docx-conversion](docx-conversion.md) | Importing Word files without changing their meaning, in bounded memory, and exporting the same bytes every time |
 | [suggestions](suggestions.md) | Tracked changes as attributes, how the owner enforces the role, and the comparison of a returned Word file |
+| [suggestion-races](suggestion-races.md) | Concurrent decisions, rejections that leave nothing, and drafts that another program has saved |
 
 ## Transformation, sequencing and history
 

@@ -32,9 +32,7 @@ An honest suggester can break that rule: it deletes its own insertion while an e
 A wrong guess: that a format can be checked by that rule alone. Two marks of one author, `none → a` and `a → b`, pass it, and rejecting them in that order leaves `a`. A key may now be added to only one mark of a character.
 
 Another wrong guess: that a format of one's own insertion needs no mark, because a rejection deletes the text. An editor who accepted an earlier version then accepted a strike or a link that it had not seen. Such a format now has a mark like any other.
-A later change of an existing `format:ID` mark has the same race, and is a documented limit. Immutable marks would not close it: a client can remove a mark and add it again under the same ID.
-
-A suggester can still leave a line break behind: a rejection keeps a cell's newline if other text would join the next cell, and cannot tell whether that text came before or after the cell. The text stays the same and visible.
+A later change of an existing `format:ID` mark, and the line break that a rejection could leave in a table, are in [suggestion-races](suggestion-races.md).
 
 ## The returned draft
 

@@ -121,6 +121,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
 | [damaged-source-leaves-quorum](damaged-source-leaves-quorum.md) | a shard stopped while its third replica caught up from two damaged ones |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
+| [decision-applies-to-other-state](decision-applies-to-other-state.md) | concurrent decisions deleted accepted text, or accepted an unreviewed format, without a mark |
 | [degraded-followers-block-drain](degraded-followers-block-drain.md) | an owner's replica did not move while both followers were degraded |
 | [delayed-check-reopens-dismissal](delayed-check-reopens-dismissal.md) | a dismissed conflict opened again under another ID |
 | [deletion-between-keys](deletion-between-keys.md) | a freeze did not wait for the mark of a clause deleted between two keystrokes |
@@ -167,6 +168,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [freeze-precedes-delayed-mark](freeze-precedes-delayed-mark.md) | a freeze seals a collision whose mark waits in a paused gateway |
 | [freeze-precedes-undo-mark](freeze-precedes-undo-mark.md) | a freeze sealed an undo that had met another user's older change |
 | [freeze-seals-unseen-conflict](freeze-seals-unseen-conflict.md) | the freeze dialog sealed a conflict that it had never listed |
+| [freeze-skips-checks-when-frozen](freeze-skips-checks-when-frozen.md) | a freeze that ignored nothing succeeded on a version with open suggestions |
 | [freeze-starves-among-typists](freeze-starves-among-typists.md) | a freeze of the latest version got 503 after 15 s among 30 typists |
 | [freeze-times-out-among-typists](freeze-times-out-among-typists.md) | a freeze of the latest version is refused while people type |
 | [frozen-document-deleted-silently](frozen-document-deleted-silently.md) | a plain DELETE removed a frozen contract, and no node logged it |
@@ -302,6 +304,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [redline-joins-unrelated-clauses](redline-joins-unrelated-clauses.md) | a deleted clause and a new subclause showed as one line with a changed level |
 | [refused-coordinator-was-ready](refused-coordinator-was-ready.md) | a rolling upgrade from below level 4 stopped every coordinator |
 | [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
+| [rejection-leaves-remains](rejection-leaves-remains.md) | a rejection left a line break or a conflict mark |
 | [reload-after-restore-loses-text](reload-after-restore-loses-text.md) | the editor advised a reload that discards the only copy |
 | [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |
 | [renewed-certificate-not-loaded](renewed-certificate-not-loaded.md) | a gateway served its expired certificate, and stayed ready |
@@ -410,6 +413,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [undo-reverts-equal-change](undo-reverts-equal-change.md) | an undo reverted another user's equal line join or format, unmarked |
 | [reopened-conflict-lacks-wordings](reopened-conflict-lacks-wordings.md) | after a failover, the undo of a choice brought back no wordings |
 | [restore-spills-covered-log](restore-spills-covered-log.md) | a restore filled its temporary directory with log that its base copies already held |
+| [resaved-draft-has-suggestions](resaved-draft-has-suggestions.md) | a draft that LibreOffice had only saved came back with suggestions |
 | [undeclared-moves-lose-marks](undeclared-moves-lose-marks.md) | reverts, copies and pastes over HTTP lost their marks |
 | [undo-reverts-format](undo-reverts-format.md) | an undo reverted another user's bold, italic, underline, link or heading, unmarked |
 | [undo-reverts-saved-deletion](undo-reverts-saved-deletion.md) | the undo of a revision or a move brought back a deleted word, or repeated the clause, unmarked |

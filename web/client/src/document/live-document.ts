@@ -524,7 +524,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       (mark) => selectedIds?.has(getSuggestionId(mark)) ?? (decision !== "withdraw" || mark.author === this.user),
     );
     if (edit.ops.length === 0) return null;
-    void this.#editor.submitEdit(edit, { undo: "step" });
+    void this.#editor.submitEdit(edit, { undo: "step" }, true);
     return edit;
   }
 

@@ -64,8 +64,12 @@ export class LocalEditor {
     this.#getTimeMillis = getEditingTimeMillis;
   }
 
-  /** Throws if the edit is refused. */
-  submitEdit(delta: DeltaLike, options: SubmitOptions): Promise<number> {
+  /**
+   * Throws if the edit is refused.
+   *
+   * @param isDecision whether it resolves suggestions. Its result is then a wording only by chance, and no choice
+   */
+  submitEdit(delta: DeltaLike, options: SubmitOptions, isDecision = false): Promise<number> {
     const { undo = "merge", startsEntry, insertsFirst, rebased, source } = options;
     const edit = this.#listener.validateEdit(delta);
     const sources = source && resolveSources(this.#getCaptureContext(), [source].flat(), edit.insertedLength);
@@ -77,7 +81,7 @@ export class LocalEditor {
     // A key is no reaction to a wording that has only just appeared during its run.
     const minOfferMillis = run ? Math.min(nowMillis - run.firstKeyMillis, REACTION_MILLIS) : 0;
     // Conflicts and the caret are in the local copy, which an earlier screen differs from.
-    const touched = screen ? [] : this.#findTouchedConflicts(edit, minOfferMillis);
+    const touched = screen ? [] : this.#findTouchedConflicts(edit, minOfferMillis, isDecision);
     const lostNeighbor = screen ? undefined : this.typing.findLostNeighbor(edit, seenSeq);
     const dismissals = touched.flatMap(({ dismissal }) => dismissal ?? []);
     const references = { sources, lostNeighbor, dismissals, markedRanges };
@@ -192,10 +196,12 @@ export class LocalEditor {
     return correction.isEmpty ? { edit } : { edit: Edit.fromOps(tracked.edit.ops), correction };
   }
 
-  /** A suggester ends no conflict. */
-  #findTouchedConflicts(edit: Edit, minOfferMillis?: number): TouchedConflict[] {
+  /** Neither a suggester nor a decision ends a conflict. */
+  #findTouchedConflicts(edit: Edit, minOfferMillis?: number, isDecision = false): TouchedConflict[] {
     const touched = this.#conflicts.findTouchedConflicts(edit, minOfferMillis);
-    return this.#listener.isSuggester ? touched.map(({ id, text }) => ({ id, text, isResolved: false })) : touched;
+    return this.#listener.isSuggester || isDecision
+      ? touched.map(({ id, text }) => ({ id, text, isResolved: false }))
+      : touched;
   }
 
   #getCaptureContext(): CaptureContext {

@@ -10,7 +10,7 @@ useSimulator();
 
 const SEED_COUNT = Number(process.env.LATTICE_SCHEDULE_COUNT ?? 20);
 /** Each of these has found a fault. */
-const REGRESSION_SEEDS = [1025, 1294, 1361, 5399];
+const REGRESSION_SEEDS = [1025, 1294, 1361, 5399, 20499];
 const SEEDS = [...Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index), ...REGRESSION_SEEDS];
 const ROUND_COUNT = 5;
 const ACTIONS_PER_ROUND = 8;

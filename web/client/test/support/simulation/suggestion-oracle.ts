@@ -94,20 +94,20 @@ export class SuggestionOracle {
     this.#resolvedKeys.clear();
     this.#deletedInConflict.clear();
     for (const [character, attributes] of characters) {
-      for (const format of changed.has(character) ? listDirectFormats(attributes) : [])
+      for (const format of changed.has(character) && !attributes.ins ? listDirectFormats(attributes) : [])
         if (!this.#reviewedFormats.has(character + format)) faults.set(character, `has the unreviewed ${format}`);
     }
     return faults;
   }
 }
 
-/** Returns the formats of a character that is no suggested insertion, apart from the suggested ones. */
+/** Returns the formats of a character, apart from the suggested ones. */
 function listDirectFormats(attributes: Attributes): string[] {
   const marks = Object.entries(attributes).flatMap(([key, value]) => (key.startsWith("format:") ? String(value) : []));
   const isSuggested = (key: string) =>
     marks.some((mark) => new RegExp(`\\t${key}\\t[^\\t]*\\t${String(attributes[key])}(\\t|$)`).test(mark));
   return ["bold", "link"]
-    .filter((key) => !attributes.ins && attributes[key] && !isSuggested(key))
+    .filter((key) => attributes[key] && !isSuggested(key))
     .map((key) => `${key}=${String(attributes[key])}`);
 }
 
