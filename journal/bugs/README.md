@@ -317,6 +317,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reports-4](reports-4.md) | `admin revoke` of a non-ASCII user revoked nobody |
 | [reports-5](reports-5.md) | two backups into one directory both succeeded, and could not be restored |
 | [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
+| [resaved-draft-has-suggestions](resaved-draft-has-suggestions.md) | a draft that LibreOffice had only saved came back with suggestions |
 | [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
 | [restore-marks-unrelated-number](restore-marks-unrelated-number.md) | a restore marked an unrelated number |
 | [restore-drops-stored-mark](restore-drops-stored-mark.md) | a restore of other text ended a stored mark |
@@ -413,7 +414,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [undo-reverts-equal-change](undo-reverts-equal-change.md) | an undo reverted another user's equal line join or format, unmarked |
 | [reopened-conflict-lacks-wordings](reopened-conflict-lacks-wordings.md) | after a failover, the undo of a choice brought back no wordings |
 | [restore-spills-covered-log](restore-spills-covered-log.md) | a restore filled its temporary directory with log that its base copies already held |
-| [resaved-draft-has-suggestions](resaved-draft-has-suggestions.md) | a draft that LibreOffice had only saved came back with suggestions |
 | [undeclared-moves-lose-marks](undeclared-moves-lose-marks.md) | reverts, copies and pastes over HTTP lost their marks |
 | [undo-reverts-format](undo-reverts-format.md) | an undo reverted another user's bold, italic, underline, link or heading, unmarked |
 | [undo-reverts-saved-deletion](undo-reverts-saved-deletion.md) | the undo of a revision or a move brought back a deleted word, or repeated the clause, unmarked |
