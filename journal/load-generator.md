@@ -85,7 +85,7 @@ tunnel, and showed 100,000 a second where the interface carried 51,000. `bench p
 - **A stalling node** must be evicted when its fault ends. The p99 alone would pass 250 ms of every 5 s, which delays under 1% of the deliveries by 200 ms.
 - **The dashboard's p99** must be within 20% of the generators' for each stall and lost zone, on a local cluster. The benchmark evaluates the first panel's query on the gateways' metrics, from the fault's
   start until 2 s after its nodes are ready, and compares the higher of `busy` and `quiet` with the generators' keystroke-to-screen p99 in those seconds, divided alike.
-- **A run is invalid** if the generators' p99 lag exceeds `maxLagMillis`, an event loop is over 90% busy, a client was not open when typing
+- **A run is invalid** if the p99 lag of the typists' loops or of the idle clients' exceeds `maxLagMillis`, an event loop is over 90% busy, a client was not open when typing
   started, or a generator's result is missing.
 - **Server CPU** is sampled once a second for a local cluster. Memory samples need Linux.
 - **Memory** is the lowest sample in each third of a run; the benchmark forces no collection. "Heap" leaves out eden, and is close to the live heap if a third spans one of the

@@ -63,7 +63,7 @@ final class GeneratorLoop implements AutoCloseable {
     private final Set<LoadClient> clients = new LinkedHashSet<>();
     private final Map<String, List<ClientHistory>> closedClients = new HashMap<>();
     private final Map<ActiveDocument, DeliveryTimer> deliveryTimers = new HashMap<>();
-    private final LatencyTimeline lagTimeline = measurements.getTimeline(Measurements.GENERATOR_LAG);
+    private final LatencyTimeline lagTimeline;
     private final long measuredStartNanos;
     private final long stopNanos;
     private @Nullable RunClock clock;
@@ -72,6 +72,7 @@ final class GeneratorLoop implements AutoCloseable {
 
     GeneratorLoop(
             String threadName,
+            String lagTimelineName,
             RunPlan plan,
             Target target,
             SslContext sslContext,
@@ -81,6 +82,7 @@ final class GeneratorLoop implements AutoCloseable {
         this.target = target;
         this.random = random;
         this.violations = violations;
+        lagTimeline = measurements.getTimeline(lagTimelineName);
         loop = new NettyEventLoop(threadName);
         loop.execute(() -> Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
             LOGGER.error("A simulated client failed on thread={}", thread.getName(), failure);

@@ -88,7 +88,9 @@ public final class LoadGenerator implements AutoCloseable {
         boolean hasVisitors =
                 workload.idle().connections() > 0 || workload.idle().coldOpensPerSecond() > 0;
         for (int index = 0; index < (hasVisitors ? 2 : 1) * loopCount; index++) {
-            loops.add(new GeneratorLoop("generator-" + index, plan, target, sslContext, random.split(), violations));
+            String lagTimelineName = index < loopCount ? Measurements.GENERATOR_LAG : Measurements.IDLE_CLIENT_LAG;
+            loops.add(new GeneratorLoop(
+                    "generator-" + index, lagTimelineName, plan, target, sslContext, random.split(), violations));
         }
         population = new ClientPopulation(plan, generatorIndex, loops, loopCount, populationRandom);
     }

@@ -14,6 +14,9 @@ public final class Measurements {
     /** From a scheduled task's due time to its start. */
     public static final String GENERATOR_LAG = "generator lag";
 
+    /** The same on the loops of idle clients. Their few samples would not affect a p99 that includes every keystroke. */
+    public static final String IDLE_CLIENT_LAG = "idle client lag";
+
     /** From a scheduled open until the client has the content. */
     public static final String OPEN = "open";
 

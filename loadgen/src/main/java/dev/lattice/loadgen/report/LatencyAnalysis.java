@@ -114,6 +114,7 @@ final class LatencyAnalysis {
         operations.add(summarizeTimeline(Measurements.ABANDONED_ATTEMPT, this::isMeasured));
         operations.add(summarizeTimeline(Measurements.BARE_ROUND_TRIP, this::isSteady));
         operations.add(summarizeTimeline(Measurements.GENERATOR_LAG, this::isMeasured));
+        operations.add(summarizeTimeline(Measurements.IDLE_CLIENT_LAG, this::isMeasured));
         operations.removeIf(operation -> operation.steadyState().count() == 0);
         return operations;
     }
@@ -331,9 +332,9 @@ final class LatencyAnalysis {
     }
 
     /** Returns the generator lag where the workload does not overload the machine on purpose. */
-    LatencySummary summarizeGeneratorLag() {
+    LatencySummary summarizeLag(String timelineName) {
         return measurements
-                .getTimeline(Measurements.GENERATOR_LAG)
+                .getTimeline(timelineName)
                 .summarize(second -> isMeasured(second) && computeAllowedPauseMillis(second) < Double.MAX_VALUE);
     }
 

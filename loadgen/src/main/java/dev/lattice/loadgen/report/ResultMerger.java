@@ -207,10 +207,12 @@ public final class ResultMerger {
                                     .findFirst()
                                     .orElseThrow()));
         }
-        double lagMillis = analysis.summarizeGeneratorLag().p99Millis();
-        if (lagMillis > plan.workload().maxLagMillis()) {
-            reasons.add("Generator lag p99=%s ms exceeds maxLagMillis=%s"
-                    .formatted(lagMillis, plan.workload().maxLagMillis()));
+        for (String name : List.of(Measurements.GENERATOR_LAG, Measurements.IDLE_CLIENT_LAG)) {
+            double lagMillis = analysis.summarizeLag(name).p99Millis();
+            if (lagMillis > plan.workload().maxLagMillis()) {
+                reasons.add("The %s p99=%s ms exceeds maxLagMillis=%s"
+                        .formatted(name, lagMillis, plan.workload().maxLagMillis()));
+            }
         }
         if (busiestThreadShare > MAX_THREAD_SHARE) {
             reasons.add("A generator thread was " + Math.round(busiestThreadShare * 100) + "% busy");

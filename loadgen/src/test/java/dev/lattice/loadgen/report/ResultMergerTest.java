@@ -192,6 +192,14 @@ class ResultMergerTest {
     }
 
     @Test
+    void reportsLaggingIdleClientsAsInvalidDespitePunctualKeystrokes() {
+        recordLatencies(measurements.getTimeline(Measurements.GENERATOR_LAG), 20, 1, 10_000);
+        recordLatencies(measurements.getTimeline(Measurements.IDLE_CLIENT_LAG), 20, 50, 10);
+
+        assertThat(buildReport().verdict()).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
     void addsGeneratorsAndRequiresEachOnce() {
         var sharedPlan = new RunPlan(plan.workload(), 1, "run", 2);
         assertThat(new ResultMerger(createResult(sharedPlan, 1))
