@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -37,6 +38,15 @@ final class OwnerPlanner {
     /** A larger shard, as the first load of a restarted node, stalls for seconds (journal/peak-on-real-machines.md). */
     private static final double SLOW_START_EDITS_PER_SECOND = 500;
 
+    /**
+     * A handover delays its shard's edits. Those for counts therefore end, within a round, before they affect this share of
+     * all edits, which keeps them out of the p99 of that second. One handover is always possible.
+     */
+    private static final double MAX_MOVED_LOAD_SHARE = 0.01;
+
+    /** A node is busy catching up while over this share of its replicas is behind. A few may stay so for good. */
+    private static final double MAX_LAGGING_REPLICA_SHARE = 0.1;
+
     private record Handover(ShardView shard, String source, String destination) {}
 
     private final ClusterView cluster;
@@ -45,14 +55,17 @@ final class OwnerPlanner {
     private final Map<Integer, String> owners = new HashMap<>();
     private final Map<String, Integer> shardCounts = new HashMap<>();
     private final Map<String, Double> nodeLoads = new HashMap<>();
+    private final Set<String> busyNodeIds;
     private final boolean awaitingNode;
     private int remainingHandovers;
+    private double movedLoad;
 
     private OwnerPlanner(ClusterView cluster, Map<Integer, List<String>> targets, ShardLoads loads, int maxHandovers) {
         this.cluster = cluster;
         this.targets = targets;
         this.loads = loads;
         this.remainingHandovers = maxHandovers;
+        this.busyNodeIds = findBusyNodes(cluster, maxHandovers);
         this.awaitingNode = cluster.nodes().values().stream()
                 .anyMatch(node ->
                         node.action() == Action.ACTIVE && node.liveness() != Liveness.GONE && !node.acceptsShards());
@@ -72,6 +85,33 @@ final class OwnerPlanner {
         planner.balanceLoad(isInSlowStart);
         planner.balanceCounts();
         return planner.owners;
+    }
+
+    /**
+     * Returns the nodes that get no shard for balance: those that are catching up, and those for which a round of handovers
+     * is still pending. Owners can postpone a handover, and would then execute all of them at once.
+     */
+    private static Set<String> findBusyNodes(ClusterView cluster, int maxHandovers) {
+        var replicaCounts = new HashMap<String, Integer>();
+        var laggingCounts = new HashMap<String, Integer>();
+        var pendingCounts = new HashMap<String, Integer>();
+        for (ShardView shard : cluster.shards()) {
+            for (String nodeId : shard.record().replicas()) {
+                replicaCounts.merge(nodeId, 1, Integer::sum);
+                if (shard.served() && !shard.healthyReplicas().contains(nodeId)) {
+                    laggingCounts.merge(nodeId, 1, Integer::sum);
+                } else if (shard.served()
+                        && nodeId.equals(shard.plan().preferredOwner())
+                        && !nodeId.equals(shard.record().owner())) {
+                    pendingCounts.merge(nodeId, 1, Integer::sum);
+                }
+            }
+        }
+        replicaCounts
+                .entrySet()
+                .removeIf(node -> pendingCounts.getOrDefault(node.getKey(), 0) < maxHandovers
+                        && laggingCounts.getOrDefault(node.getKey(), 0) <= MAX_LAGGING_REPLICA_SHARE * node.getValue());
+        return replicaCounts.keySet();
     }
 
     private void replaceUnsuitableOwner(ShardView shard) {
@@ -116,6 +156,10 @@ final class OwnerPlanner {
     private void balanceCounts() {
         List<Handover> handovers = findHandovers(shard -> !loads.isHot(shard) && !loads.isCoolingDown(shard))
                 .toList();
+        double maxMovedLoad = MAX_MOVED_LOAD_SHARE
+                * cluster.shards().stream()
+                        .mapToDouble(loads::getEditsPerSecond)
+                        .sum();
         while (remainingHandovers > 0) {
             Optional<Handover> handover = handovers.stream()
                     .filter(candidate -> getCountDifference(candidate) > 1)
@@ -125,7 +169,12 @@ final class OwnerPlanner {
                                     < AWAITING_NODE_RATIO * getShardCount(candidate.source()))
                     .max(Comparator.comparingInt(this::getCountDifference)
                             .thenComparingDouble(candidate -> -loads.getEditsPerSecond(candidate.shard())));
-            if (handover.isEmpty()) {
+            if (handover.isEmpty()
+                    || (movedLoad > 0
+                            && movedLoad
+                                            + loads.getEditsPerSecond(
+                                                    handover.get().shard())
+                                    > maxMovedLoad)) {
                 return;
             }
             executeHandover(handover.get());
@@ -142,6 +191,7 @@ final class OwnerPlanner {
                 .filter(shard -> getOwner(shard).equals(shard.record().owner()))
                 .filter(condition)
                 .flatMap(shard -> findCandidates(shard).stream()
+                        .filter(destination -> !busyNodeIds.contains(destination))
                         .map(destination -> new Handover(shard, getOwner(shard), destination)));
     }
 
@@ -154,6 +204,7 @@ final class OwnerPlanner {
 
     private void executeHandover(Handover handover) {
         remainingHandovers--;
+        movedLoad += loads.getEditsPerSecond(handover.shard());
         assignOwner(handover.shard(), handover.destination());
     }
 

@@ -47,6 +47,11 @@ final class ModelCluster {
     /** These report to the coordinators, but receive nothing from their peers. */
     final Set<String> unreachableNodes = new HashSet<>();
 
+    final Map<String, List<Integer>> laggingShardsByNode = new TreeMap<>();
+
+    /** Owners postpone planned handovers to these, as they do for a peer that flaps. */
+    final Set<String> postponedNodes = new HashSet<>();
+
     int copyDurationSeconds = 3;
     int handoverCount;
     int moveCount;
@@ -215,7 +220,7 @@ final class ModelCluster {
         if (!hasQuorum(shard)) {
             return shard.owner();
         }
-        if (candidates.contains(plan.preferredOwner())) {
+        if (candidates.contains(plan.preferredOwner()) && !postponedNodes.contains(plan.preferredOwner())) {
             handoverCount += isWorking(shard.owner()) && !shard.owner().equals(plan.preferredOwner()) ? 1 : 0;
             return plan.preferredOwner();
         }
@@ -252,7 +257,11 @@ final class ModelCluster {
                         Map.of(),
                         Map.of(),
                         List.of(),
-                        new ReplicationStatus(Map.of(), Map.of(), receivedPageCounts.getOrDefault(nodeId, 0), 0)));
+                        new ReplicationStatus(
+                                Map.of(),
+                                Map.copyOf(laggingShardsByNode),
+                                receivedPageCounts.getOrDefault(nodeId, 0),
+                                0)));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

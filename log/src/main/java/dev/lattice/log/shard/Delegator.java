@@ -155,7 +155,7 @@ final class Delegator {
             return openIfDue();
         }
         boolean allAvailable = Quorum.getLowestValue(members, Voter::getAvailability) > 0;
-        if ((allAvailable && !hasRecentPartialCommit())
+        if ((allAvailable && !hasRecentPartialCommit() && !hasRecoveringMember())
                 || delegates.stream().anyMatch(delegate -> !delegate.getPeer().isEligibleOwner())
                 || hasSlowDelegate()) {
             closeDelegation();
@@ -239,6 +239,11 @@ final class Delegator {
             openDelegation(inSync, inSyncIds, peers);
         }
         return isOpening();
+    }
+
+    /** Such a member is often late although this shard's replica is current, and each commit would wait for it. */
+    private boolean hasRecoveringMember() {
+        return services.listPeers(record.replicas()).stream().anyMatch(Peer::isRecovering);
     }
 
     private boolean hasSlowDelegate() {

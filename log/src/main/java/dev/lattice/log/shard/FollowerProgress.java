@@ -149,6 +149,7 @@ final class FollowerProgress extends Voter {
             boolean diverged = !tail.containsPosition(shared)
                     && shared.index() >= tail.getBase().index();
             peer.sendRequest(new PeerRequest.CatchUp(replica.getShard(), epoch, diverged));
+            peer.recordCatchUp();
             scheduleProbe(services.context().settings().getRetryDelayNanos());
         } else {
             phase = Phase.REPLICATING;

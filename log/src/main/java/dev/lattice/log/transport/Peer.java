@@ -20,6 +20,9 @@ public final class Peer {
     /** From this many losses in close succession, a peer waits 16 stable periods for shards. */
     private static final int MAX_LOSS_COUNT = 4;
 
+    /** A replica that can never catch up must not keep its node in recovery. */
+    private static final int MAX_RECOVERY_STABLE_PERIODS = 40;
+
     /** The mean queueing delay is an exponential average over about this many ticks. */
     private static final int MEAN_TICK_COUNT = 50;
 
@@ -47,6 +50,7 @@ public final class Peer {
     private LatencyMeter heartbeatMeter = new LatencyMeter();
     private @Nullable PeerRequest sentLeaseSet;
     private long meanQueueingNanos;
+    private long catchUpEndNanos = Long.MIN_VALUE;
     private boolean sendScheduled;
     private int lossCount;
     private boolean connected;
@@ -143,6 +147,16 @@ public final class Peer {
                 && context.clock().getNanosSince(eligibleSinceNanos)
                         >= Math.max(stablePeriodCount, countFlapPeriods())
                                 * context.settings().stablePeriodNanos();
+    }
+
+    /** Records an order to catch up, which this node repeats until the peer's replica is current. */
+    public void recordCatchUp() {
+        catchUpEndNanos = context.clock().getNanos() + context.settings().leaseTimeoutNanos();
+    }
+
+    /** Returns whether the peer has recently returned, and is still catching up on some shard of this node. */
+    public boolean isRecovering() {
+        return context.clock().getNanos() < catchUpEndNanos && !isEligibleFor(MAX_RECOVERY_STABLE_PERIODS);
     }
 
     /** Each loss of an owner pauses its documents, so a peer that flaps must be stable for longer before it owns any. */
