@@ -20,6 +20,8 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [bulk-erasure](bulk-erasure.md) | Compacting thousands of deleted documents off the disks |
 | [spin-model](spin-model.md) | Checking every schedule of a small shard: five losses that it found, and what each rule protects |
 | [delegates](delegates.md) | Commits without the coordinators while a replica or a site is down |
+| [relayed-positions](relayed-positions.md) | Such a commit in one round trip between sites, and the replacement of slow delegates |
+| [returning-node](returning-node.md) | How fast a returning node gets its shards and its part in commits back |
 | [witnesses](witnesses.md) | Detecting a machine that returned to a snapshot |
 
 ## Coordination and operations

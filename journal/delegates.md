@@ -89,7 +89,7 @@ and made a repair of 16 MiB take 2 s instead of 0.3. That second precedes most c
 
 At the whole peak, commits took 85 to 170 ms on two sites, against 48 on three. The coordinators were off the path, with under 10 publications a second. A commit then needs the only follower, and after it the slower of two delegates: three of the five other sequencers, in two steps.
 Two of the six had lost 52 and 31% of their CPU to their hosts, and a third was saturated, so most owners had one of them on that path. That explains slow commits on idle owners, but no run timed the steps.
-Delegates are chosen by a hash, and the coordinators are asked only after 150 ms without any progress, so a delegate that is slow but keeps answering is never replaced. Choosing them by their round trips is the next step, and is not built.
+Delegates are chosen by a hash, and the coordinators are asked only after 150 ms without any progress, so a delegate that is slow but keeps answering is never replaced. [Both the second step and the choice have changed since](relayed-positions.md).
 
 ## The return
 

@@ -39,6 +39,12 @@ At commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours). At
 At ba7d152, two of 104,000 failed (2075954 and 2092801). At 8bb5f7e, the 104,000 new seeds from 2,200,000 all passed (682 hours).
 At c408f42, so did 104,000 from 2,400,000 and 300,000 from 2,600,000 (2,655 hours).
 
+At 8caffda7, 3 of 100,800 new seeds failed, at 72 seeds a second on 32 cores. Seeds 131202869 and 131410494 had [one cause](bugs/gaps-copied-beside-intact-replica.md), and 131004277 concerned a freeze.
+
+Any change gives a seed another schedule, so the four seeds that `SeedSearchTest` keeps no longer reach their bugs. Three of those have scripted tests:
+[successive-copies-end-late](bugs/successive-copies-end-late.md), [apply-backlog-of-small-batches](bugs/apply-backlog-of-small-batches.md) and [redirect-limit-outlasts-return](bugs/redirect-limit-outlasts-return.md).
+[owner-change-delays-checks](bugs/owner-change-delays-checks.md) has none, and the pacer that caused it is gone.
+
 ## Failures that were the simulator's own
 
 - It waited 60 s for a lost machine to be replaced, with placement set to wait 5 minutes.

@@ -177,6 +177,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
 | [fused-word-moves-unmarked](fused-word-moves-unmarked.md) | a fused word was frozen if its line was revised, moved or cut within 3 s |
 | [future-stamp-hides-versions](future-stamp-hides-versions.md) | a query by time returned an old version |
+| [gaps-copied-beside-intact-replica](gaps-copied-beside-intact-replica.md) | one damaged disk stopped a shard, or left a document unreadable for good |
 | [gaps-outrun-intact-replica](gaps-outrun-intact-replica.md) | one bad block made a document unreadable |
 | [gateway-starts-in-foreign-cluster](gateway-starts-in-foreign-cluster.md) | a starting gateway that reaches only another cluster joins it |
 | [grouped-number-unmarked](grouped-number-unmarked.md) | changes to different groups of `1 000 000 000` merged unmarked |

@@ -8,4 +8,4 @@
 
 **Tried before.** A higher limit of saved pauses does not help, because the pacer was idle only for that time. Shorter pauses would weaken its protection in an overload, and were not tried.
 
-**No test.** The seed of `SeedSearchTest.conflictChecksEndInTimeDespiteOwnerChange` has since got another schedule, and passes without a fix.
+**No test.** Its seed in `SeedSearchTest` has since got another schedule, and passes without a fix.

@@ -73,27 +73,10 @@ class SeedSearchTest {
                         "upload.several-parts");
     }
 
-    @Test
-    void conflictChecksEndInTimeDespiteOwnerChange() throws InterruptedException, ExecutionException {
-        assertSeedPasses(50_527_793);
-    }
-
-    @Test
-    void successiveCopiesEndInTime() throws InterruptedException, ExecutionException {
-        assertSeedPasses(50_546_594);
-    }
-
-    @Test
-    void replicasWithSlowDisksApplyTheirBacklogInTime() throws InterruptedException, ExecutionException {
-        assertSeedPasses(20_286_381);
-    }
-
-    @Test
-    void everyEditorReachesItsCellAfterPartitionOfGateways() throws InterruptedException, ExecutionException {
-        assertSeedPasses(20_338_910);
-    }
-
-    private static void assertSeedPasses(int seed) throws InterruptedException, ExecutionException {
+    /** Their schedules change with the product, so these do not guard the bugs that they found. journal/simulation.md names what does. */
+    @ParameterizedTest
+    @ValueSource(ints = {50_527_793, 50_546_594, 20_286_381, 20_338_910})
+    void seedThatOnceFailedPasses(int seed) throws InterruptedException, ExecutionException {
         var search = new SeedSearch(System.out);
         search.runSeeds(seed, 1, 1, 1);
         assertThat(search.getFailedSeeds()).isEmpty();
