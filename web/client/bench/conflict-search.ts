@@ -1,22 +1,24 @@
-// Usage: npm run search --workspace client -- FIRST_SEED [COUNT]. A single seed prints its trace.
-import { Schedule } from "../test/support/simulation/schedule.js";
+// Usage: npm run search --workspace client -- FIRST_SEED [COUNT [dense]]. A single seed prints its trace.
 import { searchSeeds } from "../test/support/simulation/search.js";
 import { SimulatorProcess } from "../test/support/simulation/simulator-process.js";
 
-const [firstSeed = 1, count = 1] = process.argv.slice(2).map(Number);
+const PROGRESS_INTERVAL = 1000;
+
+const [firstSeed = 1, count = 1] = process.argv.slice(2, 4).map(Number);
 const simulator = new SimulatorProcess(count > 1000);
-let failureCount = 0;
+const printTotals = (totals: object) =>
+  console.log(JSON.stringify({ ...totals, seconds: Math.round(process.uptime()) }));
 try {
-  if (count === 1) {
-    failureCount = (await new Schedule(firstSeed, console.log).run(simulator)).misses.length;
-  } else {
-    const totals = await searchSeeds(simulator, firstSeed, count, (description) => {
-      failureCount++;
-      console.log(description);
-    });
-    console.log(JSON.stringify({ ...totals, failureCount }));
-  }
+  const totals = await searchSeeds(simulator, firstSeed, count, {
+    isDense: process.argv[4] === "dense",
+    trace: count === 1 ? console.log : undefined,
+    reportFailure: console.log,
+    reportProgress(progress) {
+      if (progress.schedules! % PROGRESS_INTERVAL === 0 && progress.schedules! < count) printTotals(progress);
+    },
+  });
+  printTotals(totals);
+  process.exitCode = totals.failures === 0 ? 0 : 1;
 } finally {
   simulator.close();
 }
-process.exitCode = failureCount === 0 ? 0 : 1;

@@ -52,6 +52,8 @@ export class RandomUser {
   /** The version in which the user last moved the caret or edited. */
   #caretSeq = 0;
   #runSeenSeq = 0;
+  /** The letters that the user saw in the words at the run's first key. They stay seen if they leave and return. */
+  #runNeighbors: string[] = [];
   #lastEdit = { timeMillis: -Infinity, minSeenSeq: 0, endIndex: 0 };
   #openStep: ExpectedStep | null = null;
   #text = "";
@@ -116,6 +118,10 @@ export class RandomUser {
     await this.openDocument();
   }
 
+  getTabName(): string {
+    return `${this.name}/${this.document.clientId.slice(0, 3)}`;
+  }
+
   moveCaret(index: number): void {
     this.document.setSelection((this.caretIndex = index));
     this.#lostNeighborSeq = 0;
@@ -130,12 +136,20 @@ export class RandomUser {
       .insert(key)
       .delete(this.caretIndex - index)
       .chop();
-    if (startsRun) this.#runSeenSeq = this.#getSeenSeq();
+    if (startsRun) {
+      this.#runSeenSeq = this.#getSeenSeq();
+      const words = /\S*$/.exec(this.#text.slice(0, index))![0] + /^\S*/.exec(this.#text.slice(this.caretIndex))![0];
+      const earlier = this.#continuesRun(delta) ? this.#runNeighbors : [];
+      this.#runNeighbors = Array.from(words).filter(
+        (letter) => this.#isSeen(letter, this.#runSeenSeq) || earlier.includes(letter),
+      );
+    }
     const seenSeq = this.#runSeenSeq;
     // The user believes that the key follows a letter which is gone.
     const context = {
       seenSeq,
       isBlind: this.#lostNeighborSeq > seenSeq,
+      isSeen: (letter: string) => this.#isSeen(letter, seenSeq) || this.#runNeighbors.includes(letter),
       isOnlineKey: this.document.status !== "offline",
     };
     this.caretIndex = index + key.length;
@@ -152,7 +166,7 @@ export class RandomUser {
     const { seenSeq = this.#getSeenSeq() } = context;
     if (options.undo === "step") this.#openStep = null;
     if (delta.invert(content).ops.length === 0) return;
-    if (this.#replacesOwnKeys(content, delta))
+    if (this.#replacesOwnKeys(content, delta) || (options.source === undefined && isOneLetter(delta)))
       context = { isOnlineKey: this.document.status !== "offline", ...context };
     const minSeenSeq = this.#followRun(delta);
     void this.document.submit(delta, this.#openStep === null ? { ...options, undo: "step" } : options);
@@ -217,8 +231,8 @@ export class RandomUser {
     // Whoever presses Undo expects earlier text, and writes none.
     await this.#recordAction(content, delta, {
       isBlind: true,
-      // Keys that are redone are still a typist's.
-      isOnlineKey: isOnlineKey && direction === "redo",
+      // Keys that are undone and redone are still a typist's, also if all three are composed into one entry.
+      isOnlineKey: isOnlineKey && (direction === "redo" || delta.ops.every(({ insert }) => insert === undefined)),
       seenSeq,
       lostLetters,
       oldFragments,
@@ -279,20 +293,28 @@ export class RandomUser {
     );
   }
 
+  #continuesRun(delta: Delta): boolean {
+    const { timeMillis, endIndex } = this.#lastEdit;
+    const index = Number(delta.ops[0]?.retain ?? 0);
+    const isRecent = this.schedule.cluster.nowMillis - timeMillis <= RUN_PAUSE_MILLIS;
+    return isRecent && index <= endIndex && endIndex <= index + (delta.ops.find((op) => op.delete)?.delete ?? 0);
+  }
+
   /** Returns the lowest `seenSeq` that the run of `delta` may have. */
   #followRun(delta: Delta): number {
     const { nowMillis } = this.schedule.cluster;
-    const { timeMillis, minSeenSeq, endIndex } = this.#lastEdit;
     const index = Number(delta.ops[0]?.retain ?? 0);
     const deletedLength = delta.ops.find((op) => op.delete)?.delete ?? 0;
     const insertedLength = delta.changeLength() + deletedLength;
-    const continuesRun =
-      nowMillis - timeMillis <= RUN_PAUSE_MILLIS && index <= endIndex && endIndex <= index + deletedLength;
-    const seenSeq = continuesRun
-      ? Math.max(minSeenSeq, this.#getSeenSeq(MAX_RUN_MILLIS + RESOLUTION_MILLIS))
+    const seenSeq = this.#continuesRun(delta)
+      ? Math.max(this.#lastEdit.minSeenSeq, this.#getSeenSeq(MAX_RUN_MILLIS + RESOLUTION_MILLIS))
       : this.#getSeenSeq(REACTION_MILLIS + RESOLUTION_MILLIS);
     this.#lastEdit = { timeMillis: nowMillis, minSeenSeq: seenSeq, endIndex: index + insertedLength };
     return seenSeq;
+  }
+
+  #isSeen(letter: string, seenSeq: number): boolean {
+    return (this.#arrivalSeqs.get(letter) ?? 0) <= seenSeq;
   }
 
   #getSeenSeq(delayMillis = REACTION_MILLIS): number {
@@ -322,7 +344,7 @@ export class RandomUser {
     const { schedule, document } = this;
     const action = describeAction(content, delta, {
       screenSeq: document.seq,
-      isSeen: (letter) => (this.#arrivalSeqs.get(letter) ?? 0) <= context.seenSeq,
+      isSeen: (letter) => this.#isSeen(letter, context.seenSeq),
       isOld: (letter) => schedule.isOldLetter(letter),
       arrivalSeqs: this.#arrivalSeqsByIndex,
       ...context,
@@ -333,14 +355,20 @@ export class RandomUser {
     this.#lostNeighborSeq = 0;
     this.#caretSeq = this.document.seq;
     this.#text = document.getText();
-    schedule.traceEvent(`${this.name} at seq=${document.seq} seenSeq=${context.seenSeq}: ${this.#text}`);
+    const description = `at seq=${document.seq} seenSeq=${context.seenSeq}: ${this.#text}`;
     // The store then has the edit, and so its clientSeq.
     await schedule.cluster.sleep(0);
     const record = this.#store.getStoredEdits().find(({ clientId }) => clientId === document.clientId);
     if (record === undefined || record.edits.length === 0) return;
     const clientSeq = record.firstClientSeq + record.edits.length - 1;
+    schedule.traceEvent(`${this.getTabName()}:${clientSeq} ${description}`);
     schedule.recordAction(document.clientId, clientSeq, action);
   }
+}
+
+/** The SDK gets the same call for a key as for such a paste. */
+function isOneLetter(delta: Delta): boolean {
+  return listInsertedText(delta).length === 1 && delta.changeLength() === 1 && !delta.ops.some((op) => op.delete);
 }
 
 /** Returns the letters that `delta` inserts. */

@@ -63,7 +63,11 @@ export interface Fault extends Range {
   readonly reason: string;
 }
 
-export type Fragments = Map<string, Range>;
+export type Fragments = ReadonlyMap<string, Range>;
+
+/** Most screens are listed several times. */
+const fragmentsByText = new Map<string, Fragments>();
+const MAX_CACHED_TEXT_COUNT = 500;
 
 export function isWhitespace(character: string | undefined): boolean {
   return character === undefined || character === " " || character === "\n";
@@ -72,13 +76,26 @@ export function isWhitespace(character: string | undefined): boolean {
 export function readScreen({ ops }: Delta): Screen {
   return {
     text: ops.map(({ insert }) => insert as string).join(""),
-    isStruck: ops.flatMap(({ insert, attributes }) => Array.from(insert as string, () => attributes?.strike === true)),
+    isStruck: listAttributeValues(ops, "strike").map((value) => value === true),
   };
+}
+
+/** Returns the value of attribute `name` for each code unit. */
+function listAttributeValues(ops: Delta["ops"], name: string): unknown[] {
+  const values: unknown[] = [];
+  for (const { insert, attributes } of ops) {
+    for (let count = (insert as string).length; count > 0; count--) values.push(attributes?.[name]);
+  }
+  return values;
 }
 
 /** Returns each word, and each character with the two beside it in its line. */
 export function listFragments(text: string): Fragments {
-  const fragments: Fragments = new Map();
+  const cached = fragmentsByText.get(text);
+  if (cached !== undefined) return cached;
+  if (fragmentsByText.size === MAX_CACHED_TEXT_COUNT) fragmentsByText.clear();
+  const fragments = new Map<string, Range>();
+  fragmentsByText.set(text, fragments);
   for (let index = 0; index < text.length; index++) {
     const triple = (text[index - 1] ?? "\n") + text.slice(index, index + 2);
     if (text[index] !== "\n" && /\S/.test(triple)) {
@@ -103,20 +120,26 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     -1,
   );
   // Spaces are no tags, so an equal fragment is the old one only if it has the same spaces.
-  const isUnchanged = (old: Range | undefined, { start, end }: Range) =>
-    old !== undefined &&
-    Array.from(after.text.slice(start, end)).every(
-      (character, offset) => character !== " " || sourceIndexes[start + offset] === start + offset + old.end - end,
-    );
+  const isUnchanged = (old: Range | undefined, { start, end }: Range) => {
+    if (old === undefined) return false;
+    for (let index = start; index < end; index++) {
+      if (after.text[index] === " " && sourceIndexes[index] !== index + old.end - end) return false;
+    }
+    return true;
+  };
   const writtenKeys: string[] = [];
   for (const [key, { start, end }] of listFragments(after.text)) {
-    const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
-    const isOld =
-      isUnchanged(beforeFragments.get(key), { start, end }) ||
-      (oldFragments?.has(key) && letters.every((letter) => returned.has(letter)));
-    const isSeen = letters.every((letter) => !before.text.includes(letter) || context.isSeen(letter));
-    const isDismissed = context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end;
-    if ((!isOld && isSeen && !context.isBlind) || isDismissed) writtenKeys.push(key);
+    if (context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end) {
+      writtenKeys.push(key);
+    } else if (!context.isBlind && !isUnchanged(beforeFragments.get(key), { start, end })) {
+      const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
+      const isOld = oldFragments?.has(key) && letters.every((letter) => returned.has(letter));
+      // Its user knows a letter that the edit inserts, even if the screen has an unseen copy of it.
+      const isSeen = Array.from(after.text.slice(start, end)).every(
+        (letter, offset) => isWhitespace(letter) || sourceIndexes[start + offset]! < 0 || context.isSeen(letter),
+      );
+      if (!isOld && isSeen) writtenKeys.push(key);
+    }
   }
   if (isOnlineKey && !context.isBlind) {
     // A typist writes its own word, whatever another one has just put beside it.
@@ -150,13 +173,13 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
 /** Returns a value for each character after `delta`, from those before it. Its inserts get `insertedValue`. */
 export function applyToValues(values: readonly number[], delta: Delta, insertedValue: number): number[] {
   let index = 0;
-  const changed = delta.ops.flatMap((op) => {
+  const parts = delta.ops.map((op) => {
     const length = Delta.Op.length(op);
     if (op.insert !== undefined) return Array<number>(length).fill(insertedValue);
     index += length;
     return op.delete === undefined ? values.slice(index - length, index) : [];
   });
-  return [...changed, ...values.slice(index)];
+  return ([] as number[]).concat(...parts, values.slice(index));
 }
 
 function listEvents(before: Screen, after: Screen, delta: Delta, context: ActionContext): LetterEvent[] {
@@ -195,8 +218,10 @@ export class SafetyOracle {
   readonly #writtenKeys: Set<string>;
   readonly #eventsByLetter = new Map<string, { event: LetterEvent; seq: number; clientId: string }[]>();
   /** For each letter that must be marked until a user dismisses it. */
-  readonly #faultsByLetter = new Map<string, { reason: string; seq: number }>();
+  readonly #faultsByLetter = new Map<string, { reason: string; seq: number; hasAmbiguousFormat: boolean }>();
   readonly #dismissedLetters = new Set<string>();
+  /** The version in which a client has accepted a letter, and so read what others had done to it. */
+  readonly #acceptedSeqs = new Map<string, number>();
   /** Once a letter has been present twice, the oracle cannot tell which copy an event is about. */
   readonly #duplicatedLetters = new Set<string>();
   /** The content, with the client of each character that was typed online. */
@@ -212,9 +237,7 @@ export class SafetyOracle {
     const inserts = delta.ops.map((op) => (op.insert && isTyped ? { ...op, attributes: { typist: clientId } } : op));
     this.#typists = this.#typists.compose(new Delta(inserts));
     // Users who type separate words at one index while online write the spaces between them too.
-    const typists = this.#typists.ops.flatMap(({ insert, attributes }) =>
-      Array.from(insert as string, () => attributes?.typist),
-    );
+    const typists = listAttributeValues(this.#typists.ops, "typist");
     for (const [key, { start, end }] of listFragments(text)) {
       if (this.#writtenKeys.has(key) || !/\s/.test(key)) continue;
       if (new Set(typists.slice(Math.max(start - 1, 0), end + 1).filter(Boolean)).size > 1) this.#writtenKeys.add(key);
@@ -234,6 +257,7 @@ export class SafetyOracle {
         if (event.kind !== "format" || lastFormats.get(event.letter) === event)
           this.#recordEvent(event, seq, clientId, action, text);
       }
+      for (const letter of dismissedLetters) this.#acceptedSeqs.set(`${clientId} ${letter}`, screenSeq);
     }
   }
 
@@ -245,22 +269,26 @@ export class SafetyOracle {
   }
 
   listFaults({ text, isStruck }: Screen): Fault[] {
-    const faults = [...listFragments(text)].flatMap(([key, range]) =>
-      this.#writtenKeys.has(key) ? [] : { reason: key.split(":")[0]!, ...range },
-    );
+    const faults: Fault[] = [];
+    for (const [key, range] of listFragments(text)) {
+      if (!this.#writtenKeys.has(key)) faults.push({ reason: key.split(":")[0]!, ...range });
+    }
     const duplicates = listDuplicates(text);
     Array.from(text).forEach((letter, index) => {
       const isDuplicate = duplicates.has(letter) && !this.#dismissedLetters.has(letter);
       const fault = this.#duplicatedLetters.has(letter) ? undefined : this.#faultsByLetter.get(letter);
       const reason = isDuplicate ? "duplicate" : fault?.reason;
-      if (reason !== undefined && !(reason === "gap in format" && isStruck[index]))
+      // If its neighbors are present twice, the format may be on the other copy.
+      const hasGap = !isStruck[index] && (!fault?.hasAmbiguousFormat || isStruck[index - 1] || isStruck[index + 1]);
+      if (reason !== undefined && (reason !== "gap in format" || hasGap))
         faults.push({ reason, start: index, end: index + 1 });
     });
     return faults;
   }
 
   #recordEvent(event: LetterEvent, seq: number, clientId: string, action: Action, text: string): void {
-    const { seenSeq, screenSeq, cutterId, isChoice } = action;
+    const { screenSeq, cutterId, isChoice } = action;
+    const seenSeq = Math.max(action.seenSeq, this.#acceptedSeqs.get(`${clientId} ${event.letter}`) ?? 0);
     const isDeletedByChoice = isChoice && event.kind === "deletion" && !text.includes(event.letter);
     const earlier = this.#eventsByLetter.get(event.letter) ?? [];
     for (const other of earlier) {
@@ -268,7 +296,8 @@ export class SafetyOracle {
       // A return does not revert the later choice that deletes the letter from its author's screen.
       if (isDeletedByChoice && other.event.kind === "return" && other.seq <= screenSeq) continue;
       const fault = findFault(event, other.event) ?? findFault(other.event, event);
-      if (fault !== null) this.#faultsByLetter.set(fault.letter, { reason: fault.reason, seq });
+      const hasAmbiguousFormat = this.#duplicatedLetters.has(event.letter);
+      if (fault !== null) this.#faultsByLetter.set(fault.letter, { reason: fault.reason, seq, hasAmbiguousFormat });
     }
     this.#eventsByLetter.set(event.letter, [...earlier, { event, seq, clientId }]);
   }

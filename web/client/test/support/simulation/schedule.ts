@@ -1,11 +1,11 @@
 import { Delta } from "../../../src/delta/delta.js";
 import { getDeltaText, type LogEntry } from "../fake-log.js";
 import { RandomEdits } from "../random-edits.js";
+import type { ClusterClock } from "./cluster-clock.js";
 import { ACTIONS, EDITS } from "./random-actions.js";
 import { RandomUser, type Clipboard } from "./random-user.js";
 import { describeAction, listFragments, readScreen, SafetyOracle, type Action, type Fault } from "./safety-oracle.js";
 import { SimulatedCluster, SimulatedLink, type ConflictList } from "./simulated-cluster.js";
-import type { SimulatorProcess } from "./simulator-process.js";
 
 type ActionName = keyof typeof ACTIONS;
 
@@ -37,12 +37,27 @@ const ALL: ActionName[] = [
   "resolveConflict",
   "toggleConnection",
 ];
+/** The actions of which most rare misses consisted. */
+const REVERTING: ActionName[] = [
+  ...ALL,
+  ...(["undo", "undoAndRedo", "resolveConflict", "moveSelection"] as const).flatMap((name) => [name, name]),
+];
 const PROFILES = [
   { name: "mixed", actionNames: ALL, maxActionCount: 21 },
   { name: "mixed", actionNames: ALL, maxActionCount: 21 },
   { name: "offline", actionNames: EDITING, maxActionCount: 7 },
   { name: "online", actionNames: TYPING, maxActionCount: 7 },
 ];
+/** Three or four users in at most six words. No seed selects it. */
+const DENSE_PROFILE = { name: "dense", actionNames: REVERTING, maxActionCount: 21 };
+
+export interface ScheduleOptions {
+  /** Returns whether the schedule may kill the owner now. */
+  readonly acquireFailover: () => boolean;
+  /** Whether to use `DENSE_PROFILE`. */
+  readonly isDense?: boolean;
+  readonly trace?: (line: string) => void;
+}
 
 export interface ScheduleResult {
   /** Each fault outside every conflict, in the first version that has one. */
@@ -55,29 +70,32 @@ export interface ScheduleResult {
 export class Schedule {
   readonly random: RandomEdits;
   cluster!: SimulatedCluster;
-  readonly #trace: ((line: string) => void) | undefined;
+  readonly #options: ScheduleOptions;
   readonly #oldLetters = new Set<string>();
   readonly #actionsByEdit = new Map<string, Action[]>();
   readonly #restores = new Map<number, { seq: number; content: Delta; delta: Delta; baseSeq: number }>();
   readonly #lists: ConflictList[] = [];
-  readonly #counts: Record<string, number> = { schedules: 1 };
+  readonly #counts: Record<string, number> = {};
   #letterCount = 0;
 
   constructor(
     readonly seed: number,
-    trace?: (line: string) => void,
+    options: ScheduleOptions,
   ) {
     this.random = new RandomEdits(seed);
-    this.#trace = trace;
+    this.#options = options;
   }
 
-  async run(simulator: SimulatorProcess, slot = 0): Promise<ScheduleResult> {
+  /** Another caller must advance `clock`. */
+  async run(clock: ClusterClock): Promise<ScheduleResult> {
     const { random, seed } = this;
-    const wordCount = 2 + random.drawInteger(5);
-    const text = Array.from({ length: 2 + random.drawInteger(5) }, () => `${this.drawWords(wordCount)}\n`).join("");
+    const { isDense } = this.#options;
+    const wordCount = 2 + random.drawInteger(isDense ? 2 : 5);
+    const lineCount = isDense ? 1 + random.drawInteger(2) : 2 + random.drawInteger(5);
+    const text = Array.from({ length: lineCount }, () => `${this.drawWords(wordCount)}\n`).join("");
     this.markLettersAsOld(text);
-    this.cluster = await SimulatedCluster.start(simulator, text, { seed, slot });
-    const entries = await this.cluster.waitFor(this.#runUsers());
+    this.cluster = await SimulatedCluster.createDocument(clock, text, seed);
+    const entries = await this.#runUsers();
     return { misses: this.#findMisses(entries), counts: this.#counts };
   }
 
@@ -101,7 +119,7 @@ export class Schedule {
   recordAction(clientId: string, clientSeq: number, action: Action): void {
     const key = `${clientId} ${clientSeq}`;
     // A paste from another tab can be logged before the edits that wrote its text.
-    const cutterKeys = [...this.#actionsByEdit].flatMap(([editKey, actions]) =>
+    const cutterKeys = (action.cutterId === undefined ? [] : [...this.#actionsByEdit]).flatMap(([editKey, actions]) =>
       editKey.startsWith(`${action.cutterId} `) ? actions.flatMap(({ writtenKeys }) => writtenKeys) : [],
     );
     action = { ...action, writtenKeys: [...action.writtenKeys, ...cutterKeys] };
@@ -110,12 +128,12 @@ export class Schedule {
 
   /** Prints the letters as others that are easier to tell apart. */
   traceEvent(line: string): void {
-    if (this.#trace === undefined) return;
+    if (this.#options.trace === undefined) return;
     const readable = line.replace(/[가-힣]/g, (letter) => {
       const index = letter.charCodeAt(0) - FIRST_LETTER_CODE;
       return String.fromCharCode(index < 26 ? 0x61 + index : index < 52 ? 0x27 + index : 0x3dc + index);
     });
-    this.#trace(`${this.cluster.nowMillis} ${readable.replaceAll("\n", "|")}`);
+    this.#options.trace(`${this.cluster.nowMillis} ${readable.replaceAll("\n", "|")}`);
   }
 
   async editOverHttp(baseSeq: number, content: Delta): Promise<void> {
@@ -140,17 +158,17 @@ export class Schedule {
     if (restore) this.#restores.set(restore.seq, { seq, baseSeq, content, delta: restore.delta });
   }
 
-  /** A second failure could take the quorum, and would only prolong the schedule. */
   killOwner(): void {
-    if (this.#counts.failovers === undefined) this.cluster.killOwner();
-    this.#counts.failovers = 1;
+    if (this.#options.acquireFailover()) this.cluster.killOwner();
   }
 
   async #runUsers(): Promise<LogEntry[]> {
     const { random, cluster } = this;
-    const profile = PROFILES[this.seed % PROFILES.length]!;
+    const profile = this.#options.isDense ? DENSE_PROFILE : PROFILES[this.seed % PROFILES.length]!;
     const users: RandomUser[] = [];
-    for (const name of ["A", "B", "C", "D"].slice(0, profile.name === "offline" ? 2 : 2 + random.drawInteger(3))) {
+    const minUserCount = this.#options.isDense ? 3 : 2;
+    const userCount = profile.name === "offline" ? 2 : minUserCount + random.drawInteger(5 - minUserCount);
+    for (const name of ["A", "B", "C", "D"].slice(0, userCount)) {
       const link = new SimulatedLink(random.drawItem([10, 50, 200, 700]));
       const otherTab = users.length > 1 && random.drawInteger(4) === 0 ? users[0] : undefined;
       const clipboard: Clipboard = otherTab?.clipboard ?? { cut: null };
@@ -158,7 +176,7 @@ export class Schedule {
     }
     await Promise.all(users.map((user) => user.openDocument()));
     for (const { document } of users) {
-      if (profile.name === "offline" || (profile.name === "mixed" && random.drawInteger(4) === 0))
+      if (profile.name === "offline" || (profile.name !== "online" && random.drawInteger(4) === 0))
         document.disconnect();
     }
     const observer = await cluster.openDocument("observer");
@@ -173,7 +191,7 @@ export class Schedule {
         while (remainingCount-- > 0) {
           await cluster.sleep(random.drawInteger(maxPauseMillis));
           const name = random.drawItem(profile.actionNames);
-          this.traceEvent(`${user.name} ${name}`);
+          this.traceEvent(`${user.getTabName()} ${name}`);
           await ACTIONS[name](user, user.document.getText(), random);
         }
       }),
@@ -185,6 +203,7 @@ export class Schedule {
     }
     await this.#checkCopies(users);
     await Promise.all(listings);
+    for (const { document } of [...users, { document: observer }]) document.close();
     return cluster.readEntries();
   }
 

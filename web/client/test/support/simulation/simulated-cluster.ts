@@ -1,4 +1,3 @@
-import { setImmediate as runMicrotasks } from "node:timers/promises";
 import { BaseClient } from "../../../src/base-client.js";
 import { Delta } from "../../../src/delta/delta.js";
 import { Edit } from "../../../src/delta/edit.js";
@@ -9,25 +8,14 @@ import { encodeEdit, readEdit } from "../../../src/protocol/edit-codec.js";
 import { HIGHEST_FEATURE_LEVEL } from "../../../src/protocol/feature-level.js";
 import type { EditStore } from "../../../src/storage/edit-store.js";
 import type { LatticeDocument, RequestOptions } from "../../../src/types.js";
-import { findPartitionIndex } from "../../../src/util/binary-search.js";
 import type { LogEntry } from "../fake-log.js";
 import { RandomEdits } from "../random-edits.js";
+import { ClusterClock, MIN_LATENCY_MILLIS, type ClusterEvent } from "./cluster-clock.js";
 import type { SimulatorProcess } from "./simulator-process.js";
 
-const DOCUMENT_ID = "external";
+const DOCUMENT_ID_PREFIX = "external";
 const GATEWAY_URLS = ["http://gateway-0", "http://gateway-1"];
-/** No link is faster, so either process may run this far ahead of the other. */
-const MIN_LATENCY_MILLIS = 10;
 const RETRY_DELAY_MILLIS = 200;
-const WAIT_TIMEOUT_MILLIS = 120_000;
-
-interface ClusterEvent {
-  readonly timeMillis: number;
-  readonly id: number;
-  readonly type: "open" | "frame" | "close" | "response";
-  readonly bytes?: string;
-  readonly body?: { code?: string; isRetryable?: boolean };
-}
 
 export interface ConflictList {
   readonly seq: number;
@@ -56,40 +44,40 @@ export interface CopyOptions {
 
 /** One document on simulated servers, and the clock of its clients. A seed and a script determine every message. */
 export class SimulatedCluster {
-  nowMillis = 0;
-  readonly #simulator: SimulatorProcess;
-  readonly #slot: number;
+  readonly #clock: ClusterClock;
+  readonly #documentId: string;
   readonly #random: RandomEdits;
-  /** In order of time. */
-  readonly #timeouts: { readonly timeMillis: number; callback: (() => void) | null }[] = [];
-  readonly #eventHandlers = new Map<number, (event: ClusterEvent) => void>();
-  #commands: object[] = [];
-  #serverMillis = 0;
 
-  private constructor(simulator: SimulatorProcess, seed: number, slot: number) {
-    this.#simulator = simulator;
-    this.#slot = slot;
+  private constructor(clock: ClusterClock, seed: number) {
+    this.#clock = clock;
+    this.#documentId = `${DOCUMENT_ID_PREFIX}-${seed}`;
     this.#random = new RandomEdits(seed);
   }
 
-  /** Replaces the previous cluster in that `slot` of `simulator`. */
+  /** Replaces the previous cluster of `simulator`. */
   static async start(
     simulator: SimulatorProcess,
     content: string | Delta,
-    { seed = 1, slot = 0, featureLevel = HIGHEST_FEATURE_LEVEL } = {},
+    { seed = 1, featureLevel = HIGHEST_FEATURE_LEVEL } = {},
   ): Promise<SimulatedCluster> {
-    await simulator.sendCall({ slot, seed, featureLevel });
-    const cluster = new SimulatedCluster(simulator, seed, slot);
+    const clock = await ClusterClock.startCluster(simulator, seed, featureLevel);
+    return clock.waitFor(SimulatedCluster.createDocument(clock, content, seed));
+  }
+
+  /** Each document of a cluster needs its own `seed`. Another caller must advance `clock`. */
+  static async createDocument(clock: ClusterClock, content: string | Delta, seed: number): Promise<SimulatedCluster> {
+    const cluster = new SimulatedCluster(clock, seed);
     const delta = encodeDelta(typeof content === "string" ? new Delta().insert(content) : content);
-    await cluster.waitFor(cluster.#sendRequest({ type: "create", user: "creator", delta }));
+    await cluster.#sendRequest({ type: "create", user: "creator", delta });
     return cluster;
   }
 
+  get nowMillis(): number {
+    return this.#clock.nowMillis;
+  }
+
   startTimeout(callback: () => void, delayMillis: number): () => void {
-    const timeout = { timeMillis: this.nowMillis + Math.ceil(delayMillis), callback: callback as (() => void) | null };
-    const index = findPartitionIndex(this.#timeouts, ({ timeMillis }) => timeMillis <= timeout.timeMillis);
-    this.#timeouts.splice(index, 0, timeout);
-    return () => (timeout.callback = null);
+    return this.#clock.startTimeout(callback, delayMillis);
   }
 
   /** Resolves after `delayMillis`, provided that another caller advances the time. */
@@ -101,22 +89,8 @@ export class SimulatedCluster {
     return this.waitFor(this.sleep(durationMillis), durationMillis);
   }
 
-  /** Advances the time until `promise` settles. Only one caller at a time may do that. */
-  async waitFor<Value>(promise: Promise<Value>, timeoutMillis = WAIT_TIMEOUT_MILLIS): Promise<Value> {
-    const progress = { isSettled: false };
-    const markSettled = () => (progress.isSettled = true);
-    promise.then(markSettled, markSettled);
-    const deadlineMillis = this.nowMillis + timeoutMillis;
-    await runMicrotasks();
-    while (!progress.isSettled) {
-      while (!(await this.#runNextTimeout())) {
-        if (this.#serverMillis > deadlineMillis + WAIT_TIMEOUT_MILLIS) break;
-      }
-      if (Math.max(this.nowMillis, this.#serverMillis - WAIT_TIMEOUT_MILLIS) > deadlineMillis)
-        throw new Error(`The promise has not settled within timeoutMillis=${timeoutMillis}`);
-      await runMicrotasks();
-    }
-    return promise;
+  waitFor<Value>(promise: Promise<Value>, timeoutMillis?: number): Promise<Value> {
+    return this.#clock.waitFor(promise, timeoutMillis);
   }
 
   /** Needs a caller that advances the time, as all the methods below do. */
@@ -137,7 +111,7 @@ export class SimulatedCluster {
       const conflictId = pathname.split("/").at(-1);
       return this.#sendRequest<Body>({ type: "dismissConflict", conflictId, seq: searchParams.get("seq") });
     };
-    return client.openDocument(DOCUMENT_ID);
+    return client.openDocument(this.#documentId);
   }
 
   /** @param user whose wordings are listed. Default: all */
@@ -186,39 +160,8 @@ export class SimulatedCluster {
     this.#sendCommand({ type: "raiseLevel" });
   }
 
-  /** Runs the next timeout and returns true, or else lets the servers catch up with it. */
-  async #runNextTimeout(): Promise<boolean> {
-    while (this.#timeouts[0]?.callback === null) this.#timeouts.shift();
-    const nextMillis = this.#timeouts[0]?.timeMillis ?? this.#serverMillis + WAIT_TIMEOUT_MILLIS;
-    if (nextMillis < this.#serverMillis + MIN_LATENCY_MILLIS) {
-      this.nowMillis = nextMillis;
-      this.#timeouts.shift()!.callback!();
-      return true;
-    }
-    const call = {
-      slot: this.#slot,
-      commands: this.#commands,
-      untilMillis: nextMillis + MIN_LATENCY_MILLIS,
-      lookaheadMillis: 2 * MIN_LATENCY_MILLIS,
-    };
-    this.#commands = [];
-    const { timeMillis, events } = await this.#simulator.sendCall<{ timeMillis: number; events: ClusterEvent[] }>(call);
-    this.#serverMillis = timeMillis;
-    for (const event of events) this.#eventHandlers.get(event.id)!(event);
-    return false;
-  }
-
-  #sendCommand(command: object, latencyMillis = MIN_LATENCY_MILLIS): void {
-    this.#commands.push({ ...command, timeMillis: this.nowMillis + latencyMillis });
-  }
-
-  /** Returns the ID of the events that `handleEvent` receives after `latencyMillis`. */
-  #addEventHandler(latencyMillis: number, handleEvent: (event: ClusterEvent) => void): number {
-    const id = this.#eventHandlers.size;
-    this.#eventHandlers.set(id, (event) => {
-      this.startTimeout(() => handleEvent(event), event.timeMillis + latencyMillis - this.nowMillis);
-    });
-    return id;
+  #sendCommand(command: object, latencyMillis?: number): void {
+    this.#clock.sendCommand({ ...command, documentId: this.#documentId }, latencyMillis);
   }
 
   async #sendRequest<Body>(command: object): Promise<Body> {
@@ -226,7 +169,7 @@ export class SimulatedCluster {
       const body = await new Promise<NonNullable<ClusterEvent["body"]>>((resolve) =>
         this.#sendCommand({
           ...command,
-          id: this.#addEventHandler(MIN_LATENCY_MILLIS, (event) => resolve(event.body!)),
+          id: this.#clock.addEventHandler(MIN_LATENCY_MILLIS, (event) => resolve(event.body!)),
         }),
       );
       if (body.code === undefined) return body as Body;
@@ -237,7 +180,7 @@ export class SimulatedCluster {
 
   #openSocket(url: string, listener: SocketListener, link: SimulatedLink): Socket {
     let isSilent = false;
-    const id = this.#addEventHandler(link.latencyMillis, ({ type, bytes }) => {
+    const id = this.#clock.addEventHandler(link.latencyMillis, ({ type, bytes }) => {
       if ((isSilent ||= link.isCut)) return;
       if (type === "open") listener.handleOpen();
       else if (type === "frame") listener.handleFrame(Buffer.from(bytes!, "base64"));

@@ -5,28 +5,36 @@ import type { Readable, Writable } from "node:stream";
 
 /** Relative to web/client, in which npm runs its scripts. */
 const JAR_PATH = "../../simulation/target/simulation.jar";
+/** By default, the optimizing compiler takes more CPU time than the first 10,000 schedules. */
+const LONG_RUN_OPTIONS = [
+  "-XX:FreqInlineSize=70",
+  "-XX:InlineSmallCode=600",
+  "-XX:MaxInlineLevel=6",
+  "-XX:PerMethodTrapLimit=0",
+  "-XX:PerBytecodeTrapLimit=0",
+];
 
 /** The Java simulator, which runs the real gateways and sequencers on a clock that this process steps. See `PipeServer`. */
 export class SimulatorProcess {
   readonly #child: ChildProcessByStdio<Writable, Readable, null>;
   readonly #lines: AsyncIterator<string>;
-  #queuedCalls: string[] = [];
-  #sentCount = 0;
 
   /** @param isLongRun whether the optimizing compiler repays its CPU time */
   constructor(isLongRun = false) {
     const command = process.env.JAVA_HOME ? path.join(process.env.JAVA_HOME, "bin/java") : "java";
-    const options = ["-XX:+UseSerialGC", "-Xmx512m", `-XX:TieredStopAtLevel=${isLongRun ? 4 : 1}`];
+    const options = [
+      "-XX:+UseSerialGC",
+      "-Xmx512m",
+      "-Xmn64m",
+      ...(isLongRun ? LONG_RUN_OPTIONS : ["-XX:TieredStopAtLevel=1"]),
+    ];
     this.#child = spawn(command, [...options, "-jar", JAR_PATH, "--serve"], { stdio: ["pipe", "pipe", "inherit"] });
     this.#lines = createInterface({ input: this.#child.stdout })[Symbol.asyncIterator]();
   }
 
   async sendCall<Answer>(call: object): Promise<Answer> {
-    this.#queuedCalls.push(`${JSON.stringify(call)}\n`);
-    this.#writeCalls();
+    this.#child.stdin.write(`${JSON.stringify(call)}\n`);
     const line = await this.#lines.next();
-    this.#sentCount--;
-    this.#writeCalls();
     if (line.done) throw new Error(`The simulator has exited. Build ${JAR_PATH} with scripts/simulate.sh --version`);
     const answer = JSON.parse(line.value) as Answer & { error?: string };
     if (answer.error !== undefined) throw new Error(`The simulated cluster has failed: ${answer.error}`);
@@ -35,12 +43,5 @@ export class SimulatorProcess {
 
   close(): void {
     this.#child.stdin.end();
-  }
-
-  /** Concurrent clusters share a write, because waking the other process costs more than a call. */
-  #writeCalls(): void {
-    if (this.#sentCount > 0 || this.#queuedCalls.length === 0) return;
-    this.#sentCount = this.#queuedCalls.length;
-    this.#child.stdin.write(this.#queuedCalls.splice(0).join(""));
   }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lattice.client.ClientTransport;
 import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.simulation.check.CommitCheck;
 import dev.lattice.simulation.cluster.SequencerHost;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.simulation.cluster.SimulatedWebSockets;
@@ -20,10 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
-/** A cluster with one document, whose clients are in another process. See web/client/test/support/simulation. */
+/** A cluster whose clients are in another process. See web/client/test/support/simulation. */
 final class PipedCluster {
-    static final String DOCUMENT_ID = CommitCheck.EXTERNAL_DOCUMENT_ID;
-
     private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
@@ -69,13 +66,15 @@ final class PipedCluster {
 
     private void executeCommand(JsonNode command) {
         int id = command.path("id").asInt();
+        String documentId = command.get("documentId").asText();
         switch (command.get("type").asText()) {
-            case "open" -> openSocket(id, URI.create(command.get("url").asText()));
+            case "open" ->
+                openSocket(id, documentId, URI.create(command.get("url").asText()));
             case "send" ->
                 getSocket(id)
                         .send(Base64.getDecoder().decode(command.get("bytes").asText()));
             case "close" -> getSocket(id).close();
-            case "killOwner" -> restartOwner();
+            case "killOwner" -> restartOwner(documentId);
             case "raiseLevel" -> cluster.raiseFeatureLevel();
             default ->
                 PipedRequests.sendRequest(
@@ -89,7 +88,7 @@ final class PipedCluster {
         return Objects.requireNonNull(sockets.get(id));
     }
 
-    private void openSocket(int id, URI url) {
+    private void openSocket(int id, String documentId, URI url) {
         var listener = new ClientTransport.Listener() {
             @Override
             public void onOpen() {
@@ -114,12 +113,12 @@ final class PipedCluster {
                 addEvent(id, "close");
             }
         };
-        sockets.put(id, new SimulatedWebSockets(cluster.getNetwork(), process).connect(url, DOCUMENT_ID, listener));
+        sockets.put(id, new SimulatedWebSockets(cluster.getNetwork(), process).connect(url, documentId, listener));
     }
 
-    private void restartOwner() {
+    private void restartOwner(String documentId) {
         SequencerHost owner =
-                cluster.findSequencer(cluster.getRecord(DOCUMENT_ID).owner()).orElseThrow();
+                cluster.findSequencer(cluster.getRecord(documentId).owner()).orElseThrow();
         owner.kill();
         simulation.schedule(RESTART_DELAY.toNanos(), owner::start);
     }

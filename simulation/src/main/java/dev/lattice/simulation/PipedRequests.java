@@ -20,7 +20,7 @@ final class PipedRequests {
 
     static void sendRequest(GatewayHost gateway, JsonNode command, Consumer<JsonNode> callback) {
         gateway.sendRequest(
-                PipedCluster.DOCUMENT_ID,
+                command.get("documentId").asText(),
                 createRequest(command),
                 response -> callback.accept(describeResponse(response)));
     }

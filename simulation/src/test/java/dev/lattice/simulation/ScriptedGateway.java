@@ -21,6 +21,7 @@ import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.simulation.check.CommitCheck;
 import dev.lattice.simulation.cluster.Host;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.testkit.SimulatedProcess;
@@ -36,7 +37,7 @@ import java.util.Objects;
 
 /** A gateway in a simulated cluster without faults, whose HTTP API and streams a test calls with any claims. */
 final class ScriptedGateway {
-    static final String DOCUMENT_ID = PipedCluster.DOCUMENT_ID;
+    static final String DOCUMENT_ID = CommitCheck.EXTERNAL_DOCUMENT_PREFIX;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 
 /** Checks each commit against the fsyncs that really happened, and passes it on to its {@link DocumentHistory}. */
 public final class CommitCheck {
-    /** The clients of this document are in another process, which checks its history. */
-    public static final String EXTERNAL_DOCUMENT_ID = "external";
+    /** The clients of documents with this prefix are in another process, which checks their histories. */
+    public static final String EXTERNAL_DOCUMENT_PREFIX = "external";
 
     /** A majority of the three replicas that every simulated shard has. */
     private static final int MIN_COPY_COUNT = 2;
@@ -208,7 +208,7 @@ public final class CommitCheck {
                     .formatted(entry.index(), shard, nodeIds));
         }
         LogRecord record = LogRecord.decode(entry.payload());
-        if (record.documentId().equals(EXTERNAL_DOCUMENT_ID)) {
+        if (record.documentId().startsWith(EXTERNAL_DOCUMENT_PREFIX)) {
             return;
         }
         DocumentHistory history = getHistory(record.documentId());
