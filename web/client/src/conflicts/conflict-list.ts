@@ -56,6 +56,8 @@ export class ConflictList {
   #queuedChanges: MarkChanges[] = [];
   /** The other user of each mark that is due for an overlap. */
   readonly #overlapUsers = new Map<string, string>();
+  /** A wording is offered only once the application can have read it. */
+  readonly #unreportedIds = new Set<string>();
   #isChangeQueued = false;
 
   constructor(
@@ -88,8 +90,9 @@ export class ConflictList {
     const ownChange = this.#ownChanges.get(id);
     const isChanged = ownChange !== undefined && text !== ownChange.originalText;
     if (isChanged && ownChange.isResolution) return null;
-    // A choice would revert this user's change.
-    const wordings = (isChanged ? [] : mark.wordings).map(({ user, content: { ops } }) => ({
+    // A choice would revert this user's change, which may be older than the mark.
+    const isStale = isChanged || (mark.wordings.length > 0 && text !== this.#readStoredText(mark));
+    const wordings = (isStale ? [] : mark.wordings).map(({ user, content: { ops } }) => ({
       user,
       content: new Delta(structuredClone([...ops])),
       text: getRunText(ops),
@@ -98,7 +101,8 @@ export class ConflictList {
   }
 
   createDismissal(id: string, { start, end }: Range): Dismissal {
-    return { conflictId: id, marksSeq: this.#marks.get(id)!.marksSeq, index: start, length: end - start };
+    const { marksSeq, wordingsSeq = marksSeq } = this.#marks.get(id)!;
+    return { conflictId: id, marksSeq: wordingsSeq, index: start, length: end - start };
   }
 
   /**
@@ -160,12 +164,11 @@ export class ConflictList {
 
   handleMarks({ seq, marks, removedIds }: MessageOf<"marks">): void {
     this.#state.recentEntries.addReader(this.#advanceMarks);
-    const getWordings = (id: string) => this.#marks.get(id)?.wordings ?? [];
-    const changed = marks.map(({ hasWordings, ...mark }) => ({
-      ...mark,
-      seq,
-      wordings: hasWordings ? getWordings(mark.id) : [],
-    }));
+    const changed = marks.map(({ hasWordings, ...mark }): Mark => {
+      const previous = hasWordings ? this.#marks.get(mark.id) : undefined;
+      if (!previous?.wordings.length) return { ...mark, seq, wordings: [] };
+      return { ...mark, seq, wordings: previous.wordings, wordingsSeq: previous.wordingsSeq ?? previous.marksSeq };
+    });
     this.exchange.handleChanges({ seq, marks: changed, removedIds });
     if (marks.some(({ hasWordings, users }) => hasWordings && users.includes(this.#state.user)))
       this.exchange.requestList();
@@ -214,14 +217,16 @@ export class ConflictList {
       if ((this.#marks.get(id)?.marksSeq ?? Infinity) >= ownChange.seq && !this.exchange.isDismissing(id))
         this.#ownChanges.delete(id);
     }
-    for (const mark of listedMarks) this.#recordOffers(mark);
+    for (const { id } of listedMarks) this.#unreportedIds.add(id);
     this.#reportChange();
   }
 
   /** Wordings that this user's own change hides are not offered. */
-  #recordOffers(mark: ListedMark): void {
+  #recordOffers(id: string): void {
+    const mark = this.#marks.get(id);
+    if (mark === undefined) return;
     const texts = this.#listOtherWordingTexts(mark);
-    if (texts.length === 0 || (this.#ownChanges.has(mark.id) && !this.findConflict(mark.id)?.wordings.length)) return;
+    if (texts.length === 0 || !this.findConflict(mark.id)?.wordings.length) return;
     const nowMillis = this.#state.runtime.getTimeMillis();
     mark.offerTimesByText = new Map(texts.map((text) => [text, mark.offerTimesByText.get(text) ?? nowMillis]));
   }
@@ -231,7 +236,7 @@ export class ConflictList {
     if (mark.wordings.length === 0) return [];
     const current = { ...mark };
     this.#state.recentEntries.advanceItem(current, advanceMark);
-    const text = getRunText(this.#copy.readStoredRange(current.start, current.end));
+    const text = this.#readStoredText(current);
     return mark.wordings.map(({ content }) => getRunText(content.ops)).filter((wordingText) => wordingText !== text);
   }
 
@@ -255,11 +260,17 @@ export class ConflictList {
     return getRunText(this.#copy.readRange(start, end));
   }
 
+  #readStoredText({ start, end }: Range): string {
+    return getRunText(this.#copy.readStoredRange(start, end));
+  }
+
   #reportChange(): void {
     if (this.#isChangeQueued) return;
     this.#isChangeQueued = true;
     queueMicrotask(() => {
       this.#isChangeQueued = false;
+      for (const id of this.#unreportedIds) this.#recordOffers(id);
+      this.#unreportedIds.clear();
       for (const [id, user] of this.#overlapUsers) {
         this.#overlapUsers.delete(id);
         const conflict = this.findConflict(id);

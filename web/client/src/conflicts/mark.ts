@@ -8,6 +8,8 @@ export interface Mark extends Range {
   seq: number;
   readonly users: readonly string[];
   wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
+  /** The version of `wordings`, if they are from an earlier report. A choice declares it, so that the owner checks what has happened since. */
+  readonly wordingsSeq?: number;
 }
 
 /** Marks that are new, changed or open again in version `seq`, and those that have ended. */

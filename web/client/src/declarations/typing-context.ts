@@ -1,18 +1,17 @@
 import type { Edit, RangeReader } from "../delta/edit.js";
 import { getRunText } from "../delta/runs.js";
 import type { Address } from "../protocol/declaration-codec.js";
+import type { TypingRun } from "../sync/typing-run.js";
 import { AddressReader, listDeletedRanges, type LocatedEdit } from "./addresses.js";
 
 /** A run of typing ends after this long without a keystroke. */
 export const TYPING_PAUSE_MILLIS = 2000;
 
-/** The range is the result of its last key. */
+/** Its caret is at `start`, the end of its last key, or at `end`, after what others have inserted there since. */
 interface Run {
   start: number;
   end: number;
   readonly seenSeq: number;
-  /** Whether its last key inserted text. Only then does the caret stay before another user's insert. */
-  readonly hasInserted: boolean;
   readonly firstKeyMillis: number;
   readonly lastKeyMillis: number;
 }
@@ -28,7 +27,9 @@ export class TypingContext {
   findRun(edit: Edit, nowMillis: number): Readonly<Run> | undefined {
     const run = this.#run;
     if (run === null || nowMillis - run.lastKeyMillis >= TYPING_PAUSE_MILLIS || !changesText(edit)) return undefined;
-    return edit.index <= run.end && run.start <= edit.index + edit.baseLength ? run : undefined;
+    return [run.start, run.end].some((index) => edit.index <= index && index <= edit.index + edit.baseLength)
+      ? run
+      : undefined;
   }
 
   /** Returns the character before the caret that was deleted after `seenSeq`, if `edit` is at the caret. */
@@ -48,10 +49,9 @@ export class TypingContext {
     this.#caretIndex = end;
     if (seenSeq !== null && isOneHunk(edit))
       this.#run = {
-        start: edit.index,
+        start: end,
         end,
         seenSeq,
-        hasInserted: end > edit.index,
         firstKeyMillis,
         lastKeyMillis: nowMillis,
       };
@@ -62,15 +62,18 @@ export class TypingContext {
     this.#caretIndex = index;
   }
 
-  /** @param readStored reads the version that the entry applies to */
-  handleRemoteEdit({ edit, deletedAddresses }: LocatedEdit, readStored: RangeReader): void {
+  /**
+   * @param readStored reads the version that the entry applies to
+   * @param typingRun has followed the entry. Only after own typing does an editor's caret stay before another user's insert
+   */
+  handleRemoteEdit({ edit, deletedAddresses }: LocatedEdit, readStored: RangeReader, typingRun: TypingRun): void {
     const [run, caretIndex] = [this.#run, this.#caretIndex];
     if (run !== null) {
       run.start = edit.transformPosition(run.start);
       run.end = edit.transformPosition(run.end, false);
     }
     if (caretIndex === null) return;
-    this.#caretIndex = edit.transformPosition(caretIndex, run?.hasInserted ?? false);
+    this.#caretIndex = edit.transformPosition(caretIndex, typingRun.precedesIndex(edit.transformPosition(caretIndex)));
     if (caretIndex <= edit.index || caretIndex > edit.index + edit.baseLength) return;
     let offset = 0;
     for (const { start, end } of listDeletedRanges(edit)) {

@@ -129,7 +129,10 @@ export class LocalEditor {
   }
 
   keepConflicts(ids: readonly string[]): void {
-    const conflicts = [...new Set(ids)].flatMap((id) => this.#conflicts.findConflict(id) ?? []);
+    // A dismissal without a range would accept the passage wherever it has been pasted since.
+    const conflicts = [...new Set(ids)]
+      .flatMap((id) => this.#conflicts.findConflict(id) ?? [])
+      .filter(({ start, end }) => start < end);
     if (conflicts.length === 0) return;
     const dismissals = conflicts.map((conflict) => this.#conflicts.createDismissal(conflict.id, conflict));
     void this.#publishEdit(
@@ -162,7 +165,7 @@ export class LocalEditor {
    */
   applyRemoteEntry(logged: Edit, local: LocatedEdit): LocatedEdit {
     const { repair, uncertainRange } = this.lineFormats.computeRepair(logged, local.edit);
-    this.typing.handleRemoteEdit(local, this.#copy.readStoredRange);
+    this.typing.handleRemoteEdit(local, this.#copy.readStoredRange, this.#state.typingRun);
     this.#copy.applyEntry(logged);
     this.history.followEdit(local);
     if ((repair === null && uncertainRange === null) || !this.#listener.isEditable) return local;

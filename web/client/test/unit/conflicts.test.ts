@@ -1,6 +1,7 @@
 // The SDK's side of the protocol. test/cluster/simulated has the conflicts that the owner finds.
 import { describe, expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
+import { encodeDeclaration } from "../../src/protocol/declaration-codec.js";
 import {
   applyChange,
   describeConflicts,
@@ -294,3 +295,36 @@ it.for(["marks", "collisions"])(
     expect([cluster.log.getText(), store.getStoredEdits()]).toEqual(["So Pay 24 24 months.\n", []]);
   },
 );
+
+it("offers no wording of a new mark while an earlier edit of its passage is pending", async () => {
+  const { cluster, alice, mark } = await openConflict();
+  cluster.ignoresSubmissions = true;
+  applyChange(alice, "300[5|7]00");
+  cluster.conflicts.setMark("8", mark);
+  await advanceTime(1000);
+  expect(describeConflicts(alice)).toEqual([{ text: "300700" }, { text: "300700" }]);
+});
+
+it("declares the version of a wording that an earlier list gave", async () => {
+  const { cluster, alice, bob, mark } = await openConflict();
+  applyChange(bob, "now[|!]");
+  await advanceTime(SETTLE_MILLIS);
+  cluster.conflicts.isAvailable = false;
+  cluster.conflicts.setMark("7", { ...mark, seq: 2 });
+  await advanceTime(100);
+  alice.resolveConflict("7", 0);
+  await advanceTime(SETTLE_MILLIS);
+  const references = { dismissals: [{ conflictId: "7", marksSeq: 1, index: 4, length: 6 }] };
+  expect([...cluster.submissions.at(-1)!.declaration!]).toEqual([
+    ...encodeDeclaration({ screenSeq: 2, seenSeq: 2, references }),
+  ]);
+});
+
+it("keeps no passage that another user has just cut", async () => {
+  const { cluster, alice, bob } = await openConflict();
+  applyChange(bob, "[300500|]");
+  await advanceTime(SETTLE_MILLIS);
+  alice.keepConflicts(["7"]);
+  await advanceTime(SETTLE_MILLIS);
+  expect(cluster.submissions).toHaveLength(1);
+});

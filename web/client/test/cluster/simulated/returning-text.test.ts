@@ -153,6 +153,171 @@ it.for<[name: string, steps: Steps, passage: string | null]>([
   await scenario.expectMark(passage);
 });
 
+it.for<[name: string, text: string, steps: Steps, passage: string]>([
+  [
+    "the undo of a step that was composed with another, beside a fault",
+    "Pay it\n",
+    [...listMergeSteps(["alice it[| soon]", "alice [soon|now]"], "bob [Pay it|]"), "alice undo"],
+    " s",
+  ],
+  [
+    "the space that an undo leaves before a line end which had been moved earlier",
+    TEXT,
+    [
+      ["carol cut [\n]End", "carol paste []End"],
+      "alice for[|m]",
+      "bob cut [250 days.]",
+      "bob paste []Terms",
+      "alice undo",
+    ],
+    "for",
+  ],
+  [
+    "the rest of a split word that an undo leaves, after its first part was replaced",
+    "Pay unless\n",
+    ["alice unless[|!]", "alice unless[|er]", "bob un[|\n]less", "carol [un|so]", "alice undo"],
+    "less",
+  ],
+  [
+    "a whole line that an undo brings back, after another user has deleted the text before it",
+    "Pay it now\nor later\n",
+    ["alice [now\n|]", "bob [Pay it or |]", "alice undo"],
+    "now",
+  ],
+  [
+    "a word that a typist rewrites as another user's undo had left it",
+    TEXT,
+    ["alice val[id|]", "bob va[|\n]l", ["alice undo", "carol wait 300", "carol [|x]lid", "carol [x|]lid"]],
+    "lid",
+  ],
+  [
+    "the undo of a deletion that gave a wording, if another user had just moved a part of it",
+    TEXT,
+    [
+      ["alice disconnect", "alice [|in]valid", "bob [valid|binding]"],
+      ["bob cut [250]", "bob paste for []", "alice reconnect", "alice wait 900", "alice binding[in for 250 days|]"],
+      "alice undo",
+    ],
+    "250",
+  ],
+  [
+    "a wording that repeats text which a concurrent choice deletes",
+    TEXT,
+    [
+      ...listMergeSteps(["alice va[|n]lid"], "bob valid[|s]"),
+      ["bob disconnect", "bob choose valids", "carol disconnect", "carol [|in]vanlids", "alice undo"],
+      "carol reconnect",
+      "carol choose invanlids",
+      "bob reconnect",
+    ],
+    "invanlids",
+  ],
+  [
+    "a chosen word whose late deletion also has a space that the choice has replaced",
+    "Pay now\n",
+    [
+      ["carol disconnect", "carol Pay[ now|]"],
+      ["alice cut [Pay now]", "alice paste []\n", "bob wait 300", "bob Pay [now|]"],
+      "alice choose  now",
+      "carol reconnect",
+    ],
+    "now",
+  ],
+  [
+    "a chosen word that is moved while its late deletion is marked and kept",
+    TEXT,
+    [
+      OFFLINE_DELETION,
+      ...WORD_CONFLICT,
+      "alice choose invalid",
+      ["alice disconnect", "alice cut [invalid ]", "alice paste []End", "carol reconnect"],
+      "bob keep",
+      "alice reconnect",
+    ],
+    "invalid",
+  ],
+  [
+    "a merged word in a wording whose choice is undone and redone",
+    "It is valid\n",
+    [
+      ...listMergeSteps(["alice valid[| now]"], "bob [valid|legally binding]"),
+      "bob choose legally binding",
+      ...listMergeSteps(["alice le[|x]gally"], "carol legal[|i]ly"),
+      ["bob undo", "bob redo"],
+    ],
+    "lexgalily",
+  ],
+  [
+    "merged text that a restore brings back in the characters of a choice",
+    "Terms: \nIt is\n",
+    [...listMergeSteps(["alice [\n|]It"], "bob [It|This]"), "bob choose \nThis", "carol restore 3"],
+    "This",
+  ],
+  [
+    "a merged word that two users cut and paste at once",
+    "Pay now\n",
+    [
+      ...listMergeSteps(["alice n[|e]ow"], "bob [Pay now|]"),
+      ["alice cut [e]", "alice paste []\n", "bob cut [e]", "bob paste []\n"],
+    ],
+    "e",
+  ],
+  [
+    "a merged word whose choice only deletes a line break that another user has deleted with the next word",
+    "Pay now\n",
+    [
+      ...listMergeSteps(["alice Pay[|\n]"], "bob [Pay|Sign]"),
+      ["bob disconnect", "bob choose Sign", "carol Sign[\n now|]"],
+      "bob reconnect",
+    ],
+    "Sign",
+  ],
+  [
+    "a merged word that two undos bring back, after it was moved and kept",
+    "Pay now\nEnd\n",
+    [
+      ...listMergeSteps(["alice [|un]now"], "bob now[|s]"),
+      ["alice cut [unnows]", "alice paste []End"],
+      "bob keep",
+      ["alice undo", "alice undo"],
+    ],
+    "unnows",
+  ],
+  [
+    "a letter that two Enters cut off, after an undo has put it between them",
+    "abcd\n",
+    [
+      [
+        "bob a[bc|]d",
+        "alice ab[|\n]cd",
+        "bob wait 300",
+        "bob undo",
+        "alice wait 300",
+        "alice b[|\n]cd",
+        "carol wait 2000",
+        "carol [a\n|]",
+      ],
+    ],
+    "b",
+  ],
+  [
+    "the space between a typist's word and a paste over its user's new line",
+    "Pay\n",
+    [["bob [|\n]Pay", "bob [\n|We ]Pay", "alice wait 300", "alice [|o]We", "alice o[| ]We"]],
+    "We",
+  ],
+  [
+    "the space between another user's key and a paste that follows a paste",
+    TEXT,
+    ["alice [End|]", "alice days.\n[|Fees ]", ["bob Fees[|!]", "alice Fees [|are due]"]],
+    "are",
+  ],
+])("marks %s", async ([, text, steps, passage]) => {
+  const scenario = await Scenario.open(text);
+  await scenario.runSteps(...steps);
+  await scenario.expectMark(passage);
+});
+
 it("withholds a stored wording once its text is pasted elsewhere", async () => {
   const scenario = await Scenario.open(TEXT);
   const listWordings = () => scenario.bob.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));

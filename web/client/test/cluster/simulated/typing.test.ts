@@ -1,4 +1,5 @@
 import { describe, expect, it } from "vitest";
+import { Delta } from "../../../src/delta/delta.js";
 import { applyChange } from "../../support/conflict-pairs.js";
 import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
 
@@ -74,6 +75,37 @@ it("marks a key whose caret has left its word, which another user has cut and pa
   await scenario.cluster.advanceTime(450);
   await scenario.runSteps(["alice cut [Pay 250 now\n]", "alice paste []End"]);
   await scenario.expectMark("7End");
+});
+
+it("marks a Backspace before the space that its user has just typed, if another user deletes the next word", async () => {
+  const scenario = await Scenario.open("Pay  now\n", { latencyMillis: 10 });
+  void scenario.typeKeys("alice", 4, "x");
+  await scenario.cluster.advanceTime(100);
+  await scenario.cluster.waitFor(scenario.typeKeys("bob", 4, "fees ", 400));
+  await scenario.runSteps(["carol [x|]", "bob fee[s|]"]);
+  await scenario.expectMark("fee");
+});
+
+it("marks the space between a typist's word and one character that an HTTP caller inserts", async () => {
+  const scenario = await Scenario.open("Pay 25 now\n", { latencyMillis: 200 });
+  void scenario.typeKeys("bob", 7, "USD ");
+  await scenario.cluster.waitFor(scenario.cluster.submitEdit("script", "http", 1, new Delta().retain(6).insert("0")));
+  await scenario.expectMark("USD");
+});
+
+it("marks a key beside another typist's unseen word that a third user deletes", async () => {
+  const scenario = await Scenario.open("Pay now\n", { latencyMillis: 10 });
+  await scenario.cluster.waitFor(scenario.typeKeys("bob", 4, "fee ", 50));
+  await scenario.runSteps(["carol [fee |]", "alice fee [|s]"]);
+  await scenario.expectMark("snow");
+});
+
+it("marks a key whose caret has followed its own typing to the end of a line that another user cuts and pastes", async () => {
+  const scenario = await Scenario.open("Pay now\nEnd\n", { latencyMillis: 10 });
+  void scenario.typeKeys("bob", 4, "a b", 300);
+  await scenario.cluster.advanceTime(400);
+  await scenario.runSteps(["alice cut [Pay a now\n]", "alice paste []End"]);
+  await scenario.expectMark("bEnd");
 });
 
 async function typeWithDeadKeys(aliceMillis: number, bobMillis: number): Promise<void> {

@@ -75,7 +75,7 @@ export class Scenario {
 
   /**
    * Runs each step and lets it settle. The commands of an array run at one time. A command is a user's name and one of:
-   * `undo`, `redo`, `disconnect`, `reconnect`, `reload`, `failover`, `keep`, `choose WORDING`, `restore SEQ`, `VERB before[TEXT]after` with
+   * `undo`, `redo`, `disconnect`, `reconnect`, `reload`, `failover`, `keep`, `choose WORDING`, `restore SEQ`, `wait MILLIS`, `VERB before[TEXT]after` with
    * `cut`, `copy`, `paste` or a format, or a change as for `parseEdit`.
    */
   async runSteps(...steps: readonly (string | readonly string[])[]): Promise<void> {
@@ -171,10 +171,13 @@ export class Scenario {
       document.keepConflicts(document.getConflicts().map(({ id }) => id));
     } else if (verb === "choose") {
       const { id, wordings } = document.getConflicts()[0]!;
+      expect(wordings.map(({ text }) => text)).toContain(argument);
       document.resolveConflict(
         id,
         wordings.findIndex(({ text }) => text === argument),
       );
+    } else if (verb === "wait") {
+      await this.cluster.advanceTime(Number(argument));
     } else if (verb === "restore") {
       await this.cluster.waitFor(this.cluster.restoreVersion(document.user, Number(argument), document.seq));
     } else if (command.includes("|")) {

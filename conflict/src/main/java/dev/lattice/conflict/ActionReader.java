@@ -297,7 +297,12 @@ final class ActionReader {
         Edit previous = edit.previousOwnEdit;
         if (previous != null && previous.isTyping && edit.isKeyAfter(previous.inserted, previous.keyEnds)) {
             edit.firstKeySeq = previous.firstKeySeq;
-            boolean isInRun = previous.action != null && previous.action.seenSeq() == action.seenSeq();
+            // If other text has come between two keys, the second may be aimed at it.
+            boolean isInRun = previous.action != null
+                    && previous.action.seenSeq() == action.seenSeq()
+                    && (previous.inserted.isEmpty()
+                            || previous.inserted.getLastId() == ends.getFirstId()
+                            || !action.removed().isEmpty());
             edit.runStart = isInRun ? previous.runStart : edit;
         }
     }
@@ -316,9 +321,22 @@ final class ActionReader {
                 return false;
             }
         }
-        String text = action.edit().insertedText;
-        boolean isKey = text.isEmpty() || text.length() == Character.charCount(text.codePointAt(0));
-        return isKey || action.isContinuation() || !removed.isEmpty();
+        return isKey(action.edit())
+                || !window.readText(removed, 0).isBlank()
+                || (action.isContinuation() && followsKeys(action));
+    }
+
+    private static boolean isKey(Edit edit) {
+        String text = edit.insertedText;
+        return text.isEmpty() || text.length() == Character.charCount(text.codePointAt(0));
+    }
+
+    /** Composed keys closely follow others. A continuation can also be a paste after a paste, or after a pause. */
+    private static boolean followsKeys(Action action) {
+        Edit previous = action.edit().previousOwnEdit;
+        return previous != null
+                && previous.seq > action.seenSeq()
+                && (isKey(previous) || (previous.action != null && previous.action.isContinuation()));
     }
 
     private IdList listChanged(List<Change> changes, IdRope base, boolean isFormat) {

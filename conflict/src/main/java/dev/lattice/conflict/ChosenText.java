@@ -2,11 +2,14 @@ package dev.lattice.conflict;
 
 import static dev.lattice.conflict.Dispute.LOST_CHANGE;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class disputes it if another
@@ -14,17 +17,26 @@ import java.util.function.LongConsumer;
  * return concurrently with the choice, or with a deletion of the wording.
  */
 final class ChosenText {
+    /** Inserts and moves can have separated a wording by this much from the character that followed its deleted text. */
+    private static final int MAX_DISTANCE = 64;
+
+    /** The hunks at a character, newest first. */
+    private record HunkList(Hunk hunk, @Nullable HunkList older) {}
+
     private final Window window;
     private final Disputes disputes;
 
-    /** The last choice that has inserted text in place of a character, or directly before it. */
-    private final IdMap<Hunk> choices;
+    /** The choices that have inserted text in place of a character, or near it. */
+    private final IdMap<HunkList> choices;
 
-    /** The last hunk that has deleted or formatted text before a character, after another entry had deleted it. */
-    private final IdMap<Hunk> repeatedDeletions;
+    /** The hunks that have deleted or formatted text before a character, after another entry had deleted it. */
+    private final IdMap<HunkList> repeatedDeletions;
 
-    /** The last hunk that has brought back text which was deleted before a character. */
-    private final IdMap<Hunk> returns;
+    /** For a chosen character, those of the {@link #repeatedDeletions} that count as its own. */
+    private final IdMap<HunkList> wordingDeletions;
+
+    /** The hunks that have brought back text which was deleted before a character. */
+    private final IdMap<HunkList> returns;
 
     ChosenText(Window window, Disputes disputes) {
         this.window = window;
@@ -32,6 +44,7 @@ final class ChosenText {
         choices = new IdMap<>(window.work);
         returns = new IdMap<>(window.work);
         repeatedDeletions = new IdMap<>(window.work);
+        wordingDeletions = new IdMap<>(window.work);
     }
 
     /** Records {@code hunk}, and adds its disputes if it {@code isChecked}. */
@@ -43,7 +56,6 @@ final class ChosenText {
             addChoice(hunk, isChecked);
         }
         if (!(hunk.removed.isEmpty() && hunk.formatted.isEmpty())
-                && edit.conflictId == Edit.NO_CHOICE
                 && !edit.isRepair()
                 && hunk.action.seenSeq() < edit.foreignSeq) {
             addDeletion(hunk, isChecked);
@@ -56,77 +68,96 @@ final class ChosenText {
             return false;
         }
         IdList passage = window.getHead().slice(start, end + 1);
-        boolean[] hasMoved = {false};
-        returns.visitRuns(
-                passage,
-                (startId, endId, paste) -> hasMoved[0] |= paste != null
-                        && paste.getEdit().seq > seq
-                        && !window.selectPresent(paste.inserted)
-                                .subtract(passage)
-                                .isEmpty());
-        return hasMoved[0];
+        return listHunks(returns, passage, seq).stream()
+                .anyMatch(paste ->
+                        !window.selectPresent(paste.inserted).subtract(passage).isEmpty());
     }
 
     private void addChoice(Hunk choice, boolean isChecked) {
-        // Keys that are still pending can stand between the wording and the character that followed the deletion.
-        int index = choice.screenIndex + choice.inserted.getLength();
-        long[] following = window.getScreen(choice.getEdit())
-                .slice(index, index + ConflictDetector.MAX_WORD_LENGTH)
-                .toArray();
-        long nextId = Arrays.stream(following)
-                .filter(id -> Window.getOriginSeq(id) <= choice.action.screenSeq())
-                .findFirst()
-                .orElse(choice.screenEnds.getLastId());
-        IdList successors = choice.removed
-                .concat(IdList.fromRun(choice.screenEnds.getLastId(), 1))
-                .concat(IdList.fromRun(nextId, 1));
-        choices.updateRuns(successors, (startId, endId, old) -> choice);
-        repeatedDeletions.visitRuns(isChecked ? successors : IdList.EMPTY, (startId, endId, deletion) -> {
-            if (deletion != null && hasMissed(choice, deletion.getEdit())) {
-                addDispute(choice.inserted, choice, deletion);
+        IdRope screen = window.getScreen(choice.getEdit());
+        int end = choice.screenIndex + choice.inserted.getLength();
+        IdList nearby = choice.removed
+                .concat(screen.slice(choice.screenIndex - MAX_DISTANCE, choice.screenIndex))
+                .concat(screen.slice(end, end + MAX_DISTANCE));
+        addToLists(choices, nearby, choice);
+        for (Hunk deletion : listHunks(repeatedDeletions, nearby, choice.action.seenSeq())) {
+            if (hasMissed(choice, deletion.getEdit())) {
+                addWordingDeletion(choice, deletion, isChecked);
             }
-        });
-        returns.visitRuns(isChecked ? successors : IdList.EMPTY, (startId, endId, paste) -> {
-            if (paste != null && paste.getEdit().seq > choice.getEdit().marksSeq) {
-                addDispute(choice.inserted, choice, paste);
-            }
-        });
+        }
+        Edit edit = choice.getEdit();
+        if (isChecked
+                && disputes.runs.hasValue(
+                        choice.removed,
+                        dispute -> (dispute.faults() & LOST_CHANGE) != 0
+                                && edit.marksSeq < dispute.seq()
+                                && dispute.seq() < edit.seq)) {
+            // The wording may repeat characters whose dispute its user has not seen.
+            addDispute(choice.inserted, choice, choice);
+        }
+        // A move that the user has seen matters only if it took text from the passage.
+        IdList passage = choice.removed.concat(sliceThroughSaved(screen, end, choice));
+        Set<Hunk> pastes = listHunks(returns, isChecked ? passage : IdList.EMPTY, edit.marksSeq);
+        listHunks(returns, isChecked ? nearby : IdList.EMPTY, choice.action.seenSeq()).stream()
+                .filter(paste -> hasMissed(choice, paste.getEdit()))
+                .forEach(pastes::add);
+        pastes.forEach(paste -> addDispute(choice.inserted, choice, paste));
+    }
+
+    /** Returns the text from {@code index} through its first saved character. Pending keys can precede that. */
+    private static IdList sliceThroughSaved(IdRope screen, int index, Hunk choice) {
+        IdList following = screen.slice(index, index + MAX_DISTANCE);
+        long[] ids = following.toArray();
+        int pendingCount = 0;
+        while (pendingCount < ids.length && Window.getOriginSeq(ids[pendingCount]) > choice.action.screenSeq()) {
+            pendingCount++;
+        }
+        return following.slice(0, pendingCount + 1);
     }
 
     private void addDeletion(Hunk deletion, boolean isChecked) {
-        Set<Long> visitedIds = new HashSet<>();
-        window.removals.visitRuns(deletion.removed.concat(deletion.formatted), (startId, endId, removal) -> {
-            if (removal != null && removal.isAbsent() && removal.seq() < deletion.getEdit().seq) {
-                visitSuccessors(removal, visitedIds, id -> {
-                    repeatedDeletions.updateRuns(IdList.fromRun(id, 1), (start, end, old) -> deletion);
-                    Hunk choice = isChecked ? choices.get(id) : null;
-                    if (choice != null
-                            && choice.getEdit().seq > removal.seq()
-                            && hasMissed(deletion, choice.getEdit())) {
-                        addDispute(choice.inserted, choice, deletion);
-                    }
-                });
-            }
+        List<Removal> earlier = listRemovals(deletion.removed.concat(deletion.formatted));
+        // Two choices that delete the same characters collide there, and may be equal.
+        earlier.removeIf(removal -> !removal.isAbsent()
+                || removal.seq() >= deletion.getEdit().seq
+                || (deletion.getEdit().conflictId != Edit.NO_CHOICE
+                        && window.getEdit(removal.seq()).conflictId != Edit.NO_CHOICE));
+        Set<Hunk> laterChoices = new LinkedHashSet<>();
+        visitSuccessors(earlier, (removal, successor) -> {
+            addToLists(repeatedDeletions, successor, deletion);
+            laterChoices.addAll(listHunks(choices, successor, Math.max(removal.seq(), deletion.action.seenSeq())));
         });
+        for (Hunk choice : laterChoices) {
+            if (hasMissed(deletion, choice.getEdit())) {
+                addWordingDeletion(choice, deletion, isChecked);
+            }
+        }
+    }
+
+    private void addWordingDeletion(Hunk choice, Hunk deletion, boolean isChecked) {
+        addToLists(wordingDeletions, choice.inserted, deletion);
+        addDispute(isChecked ? choice.inserted : IdList.EMPTY, choice, deletion);
     }
 
     private void addReturn(Hunk hunk, boolean isChecked) {
-        Set<Long> visitedIds = new HashSet<>();
-        Set<Hunk> laterChoices = new HashSet<>();
-        window.removals.visitRuns(hunk.inserted, (startId, endId, removal) -> {
-            if (removal != null) {
-                visitSuccessors(removal, visitedIds, id -> {
-                    returns.updateRuns(IdList.fromRun(id, 1), (start, end, old) -> hunk);
-                    Hunk choice = isChecked ? choices.get(id) : null;
-                    if (choice != null && choice.getEdit().seq > removal.seq() && laterChoices.add(choice)) {
-                        if (hasMissed(hunk, choice.getEdit())) {
-                            addDispute(hunk.inserted, choice, hunk);
-                        }
-                        checkDeletedWording(hunk, choice);
-                    }
-                });
-            }
+        Set<Hunk> laterChoices = new LinkedHashSet<>();
+        visitSuccessors(listRemovals(hunk.inserted), (removal, successor) -> {
+            addToLists(returns, successor, hunk);
+            laterChoices.addAll(listHunks(
+                    choices, isChecked ? successor : IdList.EMPTY, Math.min(removal.seq(), hunk.action.seenSeq())));
         });
+        for (Hunk choice : laterChoices) {
+            if (hasMissed(hunk, choice.getEdit())) {
+                addDispute(hunk.inserted, choice, hunk);
+            }
+            checkDeletedWording(hunk, choice);
+        }
+        for (Hunk deletion :
+                listHunks(wordingDeletions, isChecked ? hunk.inserted : IdList.EMPTY, hunk.action.seenSeq())) {
+            if (hasMissed(hunk, deletion.getEdit())) {
+                addDispute(hunk.inserted, hunk, deletion);
+            }
+        }
     }
 
     private void checkDeletedWording(Hunk hunk, Hunk choice) {
@@ -140,19 +171,50 @@ final class ChosenText {
         });
     }
 
-    /** Visits the character that followed {@code first}, and then the successor of each such character that is deleted too. */
-    private void visitSuccessors(Removal first, Set<Long> visitedIds, LongConsumer visitor) {
-        visitSuccessors(first.successorId(), visitedIds, visitor);
-        visitSuccessors(first.firstSuccessorId(), visitedIds, visitor);
+    /** Returns the last deletions of {@code ids}, oldest first. */
+    private List<Removal> listRemovals(IdList ids) {
+        List<Removal> removals = new ArrayList<>();
+        window.removals.visitRuns(ids, (startId, endId, removal) -> {
+            if (removal != null) {
+                removals.add(removal);
+            }
+        });
+        removals.sort(Comparator.comparingLong(Removal::seq));
+        return removals;
     }
 
-    private void visitSuccessors(long firstId, Set<Long> visitedIds, LongConsumer visitor) {
-        for (long id = firstId; visitedIds.add(id); ) {
-            window.work.addUnits(1);
-            visitor.accept(id);
-            Removal next = window.removals.get(id);
-            id = next != null && next.isAbsent() ? next.successorId() : id;
+    /**
+     * Visits the character that followed each of {@code removals}, and then the successor of each such character that is deleted too. Each
+     * is visited once, with the first removal that leads to it.
+     */
+    private void visitSuccessors(List<Removal> removals, BiConsumer<Removal, IdList> visitor) {
+        Set<Long> visitedIds = new HashSet<>();
+        for (Removal removal : removals) {
+            for (long firstId : new long[] {removal.successorId(), removal.firstSuccessorId()}) {
+                for (long id = firstId; visitedIds.add(id); ) {
+                    window.work.addUnits(1);
+                    visitor.accept(removal, IdList.fromRun(id, 1));
+                    Removal next = window.removals.get(id);
+                    id = next != null && next.isAbsent() ? next.successorId() : id;
+                }
+            }
         }
+    }
+
+    private static void addToLists(IdMap<HunkList> lists, IdList ids, Hunk hunk) {
+        lists.updateRuns(ids, (startId, endId, older) -> new HunkList(hunk, older));
+    }
+
+    /** Returns the hunks that {@code lists} has at {@code ids}, of entries after {@code seq}. */
+    private Set<Hunk> listHunks(IdMap<HunkList> lists, IdList ids, long seq) {
+        Set<Hunk> hunks = new LinkedHashSet<>();
+        lists.visitRuns(ids, (startId, endId, newest) -> {
+            for (HunkList list = newest; list != null && list.hunk.getEdit().seq > seq; list = list.older) {
+                window.work.addUnits(1);
+                hunks.add(list.hunk);
+            }
+        });
+        return hunks;
     }
 
     private static boolean hasMissed(Hunk hunk, Edit other) {

@@ -136,7 +136,7 @@ final class CollisionRules {
         IdList accepted = hunk.getEdit().dismissed;
         IdList rivalAccepted = rival.getEdit().dismissed;
         if (accepted.overlaps(rival.removed) || rivalAccepted.overlaps(hunk.removed)) {
-            disputes.addDispute(accepted.concat(rivalAccepted), LOST_CHANGE, false, parties);
+            disputes.addDispute(listChosen(hunk).concat(listChosen(rival)), LOST_CHANGE, false, parties);
         }
         boolean isEqualDeletion = !removed.isEmpty()
                 && hunk.removed.equals(rival.removed)
@@ -173,6 +173,12 @@ final class CollisionRules {
             disputes.addDispute(rival.inserted, LOST_CHANGE, false, parties);
         }
         return isOverridden;
+    }
+
+    /** Returns the wording that the edit of {@code hunk} chooses or keeps, if any. */
+    private static IdList listChosen(Hunk hunk) {
+        Edit edit = hunk.getEdit();
+        return edit.conflictId == Edit.NO_CHOICE ? edit.dismissed : edit.dismissed.concat(hunk.inserted);
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.RestoreClientId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -148,7 +149,11 @@ public final class ConflictDetector {
         long minSeq = Math.max(1, edit.seq() - maxReplayCount);
         Declaration declaration = ActionReader.getDeclaration(edit);
         long oldestSeq = edit.seq() - 1;
-        for (long seq : new long[] {declaration.getOldestSeq(), declaration.seenSeq(), declaration.screenSeq()}) {
+        long restoredSeq = RestoreClientId.parseClientId(edit.clientId())
+                .map(RestoreClientId::seq)
+                .orElse(0L);
+        for (long seq :
+                new long[] {declaration.getOldestSeq(), declaration.seenSeq(), declaration.screenSeq(), restoredSeq}) {
             oldestSeq = seq >= minSeq ? Math.min(oldestSeq, seq) : oldestSeq;
         }
         for (Original original : edit.originals()) {

@@ -38,7 +38,7 @@ final class Dismissals {
         }
         List<Passage> passages = null;
         IdList unaccepted =
-                dismissals.isEmpty() ? IdList.EMPTY : action.removed().concat(listSplitWords(declared));
+                dismissals.isEmpty() ? IdList.EMPTY : action.removed().concat(listDivergentText(declared));
         long maxUnitCount = window.work.getUnitCount() + MAX_WORK_UNITS;
         for (Dismissal dismissal : dismissals) {
             if (window.work.getUnitCount() > maxUnitCount) {
@@ -62,7 +62,9 @@ final class Dismissals {
             }
             long marksSeq = Math.min(dismissal.marksSeq(), window.getHeadSeq() - 1);
             window.work.addUnits(ids.getRunCount());
-            disputes.removeDisputes(ids.subtract(unaccepted), marksSeq, dispute -> dispute.seq() <= marksSeq);
+            // A choice accepts its result, and not the version that its user read.
+            long endSeq = action.changes().isEmpty() ? marksSeq : window.getHeadSeq();
+            disputes.removeDisputes(ids.subtract(unaccepted), endSeq, dispute -> dispute.seq() <= marksSeq);
             if (dismissals.size() == 1) {
                 action.edit().dismissed = declared.screen()
                         .slice(range.index(), range.index() + range.length())
@@ -71,12 +73,14 @@ final class Dismissals {
         }
     }
 
-    /** Returns the text around each change that the action joins on its screen, and that another user's line break keeps apart in the log. */
-    private static IdList listSplitWords(DeclaredAction declared) {
+    /** Returns the text around each change whose neighbor another user has deleted, or has separated from it by a line break. */
+    private IdList listDivergentText(DeclaredAction declared) {
         var words = new IdList.Builder();
         for (Hunk hunk : declared.hunks()) {
             Change change = hunk.screenChange;
-            if (change != null && !hunk.newlines.isEmpty()) {
+            if (change != null
+                    && !(hunk.newlines.isEmpty()
+                            && window.selectPresent(hunk.screenEnds).equals(hunk.screenEnds))) {
                 words.addAll(declared.screen()
                         .slice(
                                 change.index() - ConflictDetector.MAX_WORD_LENGTH,
@@ -102,7 +106,11 @@ final class Dismissals {
                 && undo.action.removed().equals(edit.inserted)) {
             edit.conflictId = choice.conflictId;
             edit.dismissed = choice.dismissed;
-            disputes.removeDisputes(choice.dismissed, window.getHeadSeq(), dispute -> dispute.seq() <= undo.seq);
+            // It ends only what the undo has opened again.
+            disputes.removeDisputes(
+                    choice.dismissed,
+                    window.getHeadSeq(),
+                    dispute -> dispute.firstSeq() == undo.seq && dispute.seq() == undo.seq);
         }
     }
 
@@ -145,7 +153,9 @@ final class Dismissals {
         Action action = declared.action();
         for (Hunk hunk : declared.hunks()) {
             // Otherwise the spaces in and around a retyped passage would keep its mark.
-            IdList separators = hunk.removed.isEmpty() ? IdList.EMPTY : window.selectPresent(hunk.separators);
+            IdList separators = hunk.removed.isEmpty() || action.edit().isRepair()
+                    ? IdList.EMPTY
+                    : window.selectPresent(hunk.separators);
             disputes.runs.visitRuns(separators, (startId, endId, dispute) -> {
                 IdList ids = IdList.fromRun(startId, (int) (endId - startId));
                 if (dispute != null
@@ -159,7 +169,7 @@ final class Dismissals {
             disputes.removeDisputes(
                     window.getScreen(action.edit())
                             .slice(0, Integer.MAX_VALUE)
-                            .subtract(listSplitWords(declared))
+                            .subtract(listDivergentText(declared))
                             .subtract(disputes.endedFaults.listMarked(restore.seq())),
                     window.getHeadSeq(),
                     dispute -> dispute.isCausedAfter(restore.seq()) && dispute.seq() <= action.screenSeq());

@@ -121,6 +121,17 @@ final class Disputes {
                         Party.mergeParties(old.parties(), added.parties()));
     }
 
+    /** Returns those of {@code ids} that are in an unwritten word or triple, unless their dispute {@code isIgnored}. */
+    IdList selectUnwritten(IdList ids, Predicate<Dispute> isIgnored) {
+        var unwritten = new IdList.Builder();
+        runs.visitRuns(ids, (startId, endId, dispute) -> {
+            if (dispute != null && (dispute.faults() & ~Dispute.LOST_CHANGE) != 0 && !isIgnored.test(dispute)) {
+                unwritten.addRun(startId, endId);
+            }
+        });
+        return unwritten.build();
+    }
+
     /** {@code endSeq} is the first version that needs no mark on {@code ids}. */
     void removeDisputes(IdList ids, long endSeq, Predicate<Dispute> isRemoved) {
         runs.updateRuns(isEmpty() ? IdList.EMPTY : ids, (startId, endId, dispute) -> {

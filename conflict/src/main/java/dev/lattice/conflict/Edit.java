@@ -48,6 +48,9 @@ final class Edit {
 
     boolean isParty;
 
+    /** Whether it has inserted a second copy, for which a repair was queued. */
+    boolean hasDuplicate;
+
     /** Whether a dispute was added while it was the head. */
     boolean addsDispute;
 

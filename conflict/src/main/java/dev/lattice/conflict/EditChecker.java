@@ -12,6 +12,7 @@ import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.RestoreClientId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -112,6 +113,7 @@ final class EditChecker {
         boolean isPlain = isLocal
                 && sources.isEmpty()
                 && !edit.isRepair()
+                && !ActionReader.isRestore(edit)
                 && references.isEmpty()
                 && !declaration.isUndo()
                 && actions.hasDeclaredShape(edit, declaration);
@@ -152,6 +154,8 @@ final class EditChecker {
         int reach = checkAction(action, duplicates, mode);
         if (mode == Mode.CHECK) {
             disputes.endedFaults.restoreFaults(edit, sources, disputes);
+            RestoreClientId.parseClientId(logged.clientId())
+                    .ifPresent(restore -> disputes.endedFaults.restoreVersionFaults(edit, restore.seq(), disputes));
             disputeJunctions(action.action(), sources);
             dismissals.removeFaultless(edit.changes, reach);
         }
@@ -220,10 +224,8 @@ final class EditChecker {
             seenSeq = references.dismissals().get(0).marksSeq();
         }
         Action choice = edit.undoneChoice == null ? null : edit.undoneChoice.action;
-        // A paste or the undo of an earlier step can bring back the same text.
-        if (choice != null
-                && (declaration.isUndo() || declaration.isOpaque())
-                && edit.sourceSeq >= choice.screenSeq()) {
+        // A declared undo has the seenSeq of its step already.
+        if (choice != null && declaration.isOpaque() && edit.sourceSeq >= choice.screenSeq()) {
             seenSeq = choice.seenSeq();
         }
         return seenSeq <= declaration.seenSeq()
@@ -342,7 +344,20 @@ final class EditChecker {
         if (firstHunk != null) {
             equalHunks.add(firstHunk);
         }
+        preserveFaults(duplicate, hunk, firstHunk, parties);
         return rules.addDisputes(hunk, found.withoutRivals(equalHunks, hunk), isKnown && !isOwnCopy);
+    }
+
+    /** A repair counts as written what either user has inserted. The faults that no second copy has caused must outlast it. */
+    private void preserveFaults(Duplicate duplicate, Hunk hunk, @Nullable Hunk firstHunk, List<Party> parties) {
+        IdList context = duplicate.kept().concat(hunk.ends).concat(firstHunk == null ? IdList.EMPTY : firstHunk.ends);
+        long partialCopySeq =
+                firstHunk == null || duplicate.redundant().equals(hunk.inserted) ? 0 : firstHunk.getEdit().seq;
+        IdList unwritten = disputes.selectUnwritten(context, dispute -> {
+            Edit cause = window.findEdit(dispute.firstSeq());
+            return dispute.seq() == partialCopySeq || (cause != null && cause != hunk.getEdit() && cause.hasDuplicate);
+        });
+        disputes.addDispute(unwritten, LOST_CHANGE, false, parties);
     }
 
     /**
@@ -357,6 +372,7 @@ final class EditChecker {
                 || !found.collisions().isEmpty()
                 || !found.unseenDeletions().isEmpty()
                 || hunk.hasLostNeighbor
+                || hunk.action.isUndo()
                 || edit.seq != window.getHeadSeq()
                 || edit.isRepair()
                 || edit.screenBefore == null

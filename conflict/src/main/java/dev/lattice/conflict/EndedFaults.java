@@ -73,11 +73,47 @@ final class EndedFaults {
                 Edit insertion = new UndoneStep(window, hunk).findInsertion();
                 long seq = insertion == null ? 0 : insertion.seq;
                 restoreFaults(
-                        seq == 0 ? IdList.EMPTY : hunk.ends.concat(hunk.wordParts.subtract(hunk.ends)),
+                        seq == 0
+                                ? IdList.EMPTY
+                                : hunk.ends
+                                        .concat(hunk.wordParts.subtract(hunk.ends))
+                                        .subtract(edit.dismissed),
                         ended -> ended.firstSeq() < seq && seq <= ended.seq(),
                         disputes);
             }
         }
+    }
+
+    /**
+     * Gives each character of the screen of {@code restore}, the head entry, the faults that version {@code seq} had at its index. A restore
+     * may keep an equal character in the role of another.
+     */
+    void restoreVersionFaults(Edit restore, long seq, Disputes disputes) {
+        if (seq < window.baseSeq || seq >= restore.seq || (runs.getRunCount() == 0 && disputes.isEmpty())) {
+            return;
+        }
+        IdRope screen = window.getScreen(restore);
+        IdList version = window.getVersion(seq).slice(0, Integer.MAX_VALUE);
+        Map<IdList, Dispute> restored = new LinkedHashMap<>();
+        for (IdMap<Dispute> source : List.of(runs, disputes.runs)) {
+            int[] index = {0};
+            source.visitRuns(version, (startId, endId, dispute) -> {
+                IdList original = IdList.fromRun(startId, (int) (endId - startId));
+                int start = index[0];
+                index[0] += original.getLength();
+                if (dispute == null || dispute.faults() == Dispute.NO_FAULT || dispute.firstSeq() > seq) {
+                    return;
+                }
+                IdList ids = screen.slice(start, index[0]);
+                if (source == disputes.runs) {
+                    restored.put(ids.subtract(original), dispute);
+                } else if (seq < dispute.seq()) {
+                    restored.put(ids, dispute);
+                }
+            });
+        }
+        restored.forEach(
+                (ids, dispute) -> disputes.addDispute(ids, dispute.faults(), dispute.isSeparator(), dispute.parties()));
     }
 
     private void restoreFaults(IdList ids, Predicate<Dispute> isRestored, Disputes disputes) {
@@ -96,10 +132,18 @@ final class EndedFaults {
     /** Returns whether the client of {@code hunk} had made entry {@code seq} before it deleted the returning text from version {@code screenSeq}. */
     private boolean wasPending(long seq, Hunk hunk, long screenSeq) {
         Edit entry = window.findEdit(seq);
-        return entry != null
-                && entry.client == hunk.getEdit().client
-                && entry.action != null
-                && entry.action.screenSeq() <= screenSeq
-                && !entry.action.removed().overlaps(hunk.inserted);
+        if (entry == null
+                || entry.client != hunk.getEdit().client
+                || entry.action == null
+                || entry.action.screenSeq() > screenSeq) {
+            return false;
+        }
+        for (; entry != null && entry.seq > screenSeq; entry = entry.previousOwnEdit) {
+            window.work.addUnits(1);
+            if (entry.action == null || entry.action.removed().overlaps(hunk.inserted)) {
+                return false;
+            }
+        }
+        return seq < hunk.getEdit().seq;
     }
 }

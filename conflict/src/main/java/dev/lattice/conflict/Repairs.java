@@ -32,6 +32,7 @@ final class Repairs {
         Duplicate duplicate = repetitions.isEmpty() ? findChosen(hunk, collisions) : findRestored(hunk, repetitions);
         if (duplicate != null) {
             duplicates.add(duplicate);
+            hunk.getEdit().hasDuplicate = true;
         }
         return duplicate;
     }

@@ -214,7 +214,9 @@ final class Touches {
         return insertion == null
                 || Arrays.stream(deletion.screenEnds.toArray())
                         .mapToObj(window.removals::get)
-                        .anyMatch(removal -> removal != null && removal.seq() <= insertion.getEdit().seq)
+                        .anyMatch(removal -> removal != null
+                                && removal.seq() > deletion.action.seenSeq()
+                                && removal.seq() <= insertion.getEdit().seq)
                 || insertion.screenEnds.slice(0, 1).equals(deletion.screenEnds.slice(0, 1))
                 || insertion.screenEnds.slice(1, 2).equals(deletion.screenEnds.slice(1, 2));
     }

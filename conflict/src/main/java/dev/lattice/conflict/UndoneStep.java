@@ -25,43 +25,62 @@ record UndoneStep(Window window, Hunk hunk) {
     }
 
     /**
-     * Returns whether another user's change has made the hunk create {@code triple}, which did not exist before the step.
+     * Returns whether another user's change has made the hunk create {@code fragment}, which did not exist before the step. A step
+     * that is not in the log, such as one that was composed with another, is taken not to have had it.
      *
      * @param isNearChange whether such a change is known to be near. Otherwise, an edit that was composed with the step may explain it
      */
-    boolean hasNewTriple(Fragment triple, boolean isNearChange) {
+    boolean hasNewFragment(Fragment fragment, boolean isNearChange) {
+        if (hunk.inserted.isEmpty()) {
+            return isNewAfterDeletion(fragment, isNearChange);
+        }
+        IdList returned = fragment.ids().intersect(hunk.inserted);
+        if (!returned.isEmpty()) {
+            return isNewBeside(returned, fragment, isNearChange);
+        }
+        return isNewBeside(IdList.fromRun(hunk.inserted.getFirstId(), 1), fragment, isNearChange)
+                && isNewBeside(IdList.fromRun(hunk.inserted.getLastId(), 1), fragment, isNearChange);
+    }
+
+    /** Searches the version before the first deletion of any {@code returned} character. */
+    private boolean isNewBeside(IdList returned, Fragment fragment, boolean isNearChange) {
         Removal first = null;
         int index = 0;
-        for (long id : triple.ids().intersect(hunk.inserted).toArray()) {
+        for (long id : returned.toArray()) {
             Removal removal = window.removals.get(id);
-            if (removal != null && (first == null || removal.seq() < first.seq())) {
+            if (removal != null
+                    && removal.seq() < hunk.getEdit().seq
+                    && (first == null || removal.seq() < first.seq())) {
                 first = removal;
                 index = removal.getIndex(id);
             }
         }
-        if (first != null) {
-            return lacksTriple(first.seq() - 1, List.of(index, index + 1), triple, isNearChange);
-        }
-        Edit insertion = hunk.inserted.isEmpty() ? findInsertion() : null;
+        return first == null
+                ? isNearChange
+                : lacksFragment(first.seq() - 1, List.of(index, index + 1), fragment, isNearChange);
+    }
+
+    private boolean isNewAfterDeletion(Fragment fragment, boolean isNearChange) {
+        Edit insertion = findInsertion();
         // A replacement is undone in two hunks only if other text has come between its parts.
         boolean isSplit = hunk.getEdit().sourceSeq != Long.MAX_VALUE;
-        return insertion != null
-                && insertion.changes.size() <= MAX_CHANGE_COUNT
-                && lacksTriple(
+        return insertion == null || insertion.changes.size() > MAX_CHANGE_COUNT
+                ? isNearChange
+                : lacksFragment(
                         insertion.seq - 1,
                         insertion.changes.stream().map(Change::index).toList(),
-                        triple,
+                        fragment,
                         isNearChange || isSplit);
     }
 
-    private boolean lacksTriple(long seq, List<Integer> indexes, Fragment triple, boolean isNearChange) {
+    private boolean lacksFragment(long seq, List<Integer> indexes, Fragment fragment, boolean isNearChange) {
         var reader = new Fragments(window, hunk.action.readableSeq());
         IdRope version = window.getVersion(seq);
         boolean isChanged = isNearChange;
         for (int index : indexes) {
             var hashes = new LongSet();
             reader.addHashes(version, index, null, hashes);
-            if (hashes.contains(triple.hash())) {
+            if (hashes.contains(fragment.hash())) {
                 return false;
             }
             isChanged |= window.removals.hasValue(

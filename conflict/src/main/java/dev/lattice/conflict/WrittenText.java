@@ -5,13 +5,11 @@ import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.ot.WordBoundaries;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +29,25 @@ final class WrittenText {
     private final Disputes disputes;
     private final Hunk hunk;
     private final Collisions found;
+    private final AuthorScreen ownScreen;
     private final Set<Long> writtenHashes = new HashSet<>();
 
     /** How many of the hunk and its latest rivals have added all that they wrote. */
     private int readHunkCount;
 
     private final Map<Boolean, Boolean> sharesIndexWithTypist = new HashMap<>();
-    private List<LongSet> seenViews = List.of();
 
     WrittenText(Window window, Disputes disputes, Hunk hunk, Collisions found) {
         this.window = window;
         this.disputes = disputes;
         this.hunk = hunk;
         this.found = found;
+        boolean isNearChange = hunk.action.isUndo()
+                && (!found.collisions().isEmpty()
+                        || !found.unseenDeletions().isEmpty()
+                        || !disputes.selectUnwritten(hunk.ends, dispute -> false)
+                                .isEmpty());
+        ownScreen = new AuthorScreen(window, hunk, isNearChange);
     }
 
     /**
@@ -85,17 +89,7 @@ final class WrittenText {
     private boolean isOwnTriple(Fragment fragment) {
         return fragment.fault() == Dispute.UNWRITTEN_TRIPLE
                 && fragment.ids().getLength() == 3
-                && hasOnlyOrigins(fragment, this::isOwnAndRecent);
-    }
-
-    private boolean isOwnAndRecent(@Nullable Edit edit) {
-        return edit != null && edit.client == hunk.getEdit().client && edit.seq > hunk.action.seenSeq();
-    }
-
-    private boolean hasOnlyOrigins(Fragment fragment, Predicate<@Nullable Edit> isAccepted) {
-        return Arrays.stream(fragment.ids().toArray())
-                .mapToObj(id -> window.findEdit(Window.getOriginSeq(id)))
-                .allMatch(isAccepted);
+                && ownScreen.hasOnlyOrigins(fragment, ownScreen::isOwnAndRecent);
     }
 
     /** Returns whether the edit is one change, around which the log has the characters that its screen had. */
@@ -134,14 +128,9 @@ final class WrittenText {
 
         boolean mayBeComposed = hunk.action.changes().size() > 1 && !hunk.hasReturned();
         var changedWords = new IdList.Builder().addAll(misread);
-        for (Collision collision : mayBeComposed || hunk.action.isUndo() ? found.collisions() : List.<Collision>of()) {
-            Hunk rival = collision.rival();
-            // An insert may have split the word of an undo, although it is no longer on the screen.
-            if (rival.getEdit().seq <= hunk.action.screenSeq()
-                    && (mayBeComposed
-                            || (!rival.inserted.isEmpty()
-                                    && window.selectPresent(rival.inserted).isEmpty()))) {
-                changedWords.addAll(rival.wordParts);
+        for (Collision collision : mayBeComposed ? found.collisions() : List.<Collision>of()) {
+            if (collision.rival().getEdit().seq <= hunk.action.screenSeq()) {
+                changedWords.addAll(collision.rival().wordParts);
             }
         }
         return changedWords.build();
@@ -159,6 +148,8 @@ final class WrittenText {
             // The window does not show which of its first characters an earlier rival had seen.
             if (rival.screenChange != null
                     && !rival.hasLostNeighbor
+                    // An undo brings back the faults that the text had before its step.
+                    && (!rival.action.isUndo() || hunk.getEdit().isRepair())
                     && rival.action.seenSeq() >= window.baseSeq
                     && !Touches.isHiddenFrom(rival, hunk.action)) {
                 addWritten(rival, listCreatedOnScreen(rival, false));
@@ -183,8 +174,9 @@ final class WrittenText {
         return fragment.fault() == Dispute.UNWRITTEN_WORD
                 && hunk.getEdit().isTyping
                 && !hunk.hasLostNeighbor
-                && hasOnlyOrigins(fragment, origin -> origin != null && origin.isTyping && isOwnAndRecent(origin))
-                && listScreenHashes(null).contains(fragment.hash());
+                && ownScreen.hasOnlyOrigins(
+                        fragment, origin -> origin != null && origin.isTyping && ownScreen.isOwnAndRecent(origin))
+                && ownScreen.listScreenHashes(null).contains(fragment.hash());
     }
 
     /** Keys give a space no such fault, so this one has another cause, such as a new line before it. */
@@ -253,6 +245,7 @@ final class WrittenText {
                 || action.edit().timeMillis - key.timeMillis <= MAX_DISPLAY_DELAY_MILLIS;
     }
 
+    /** Returns false if anything but a typist's correction has deleted such keys, since the author may have written beside them on purpose. */
     private boolean hasUnseenKeys(Hunk author) {
         IdRope screen = author.getEdit().screen;
         if (screen == null) {
@@ -261,7 +254,15 @@ final class WrittenText {
         IdList ids = screen.slice(
                 author.screenIndex - Fragments.SHORT_RADIUS,
                 author.screenIndex + author.inserted.getLength() + Fragments.SHORT_RADIUS);
-        return removeUnseenKeys(ids, author.action, false).getLength() < ids.getLength();
+        IdList withoutKeys = removeUnseenKeys(ids, author.action, false);
+        return withoutKeys.getLength() < ids.getLength()
+                && !window.removals.hasValue(
+                        ids.subtract(withoutKeys), removal -> removal.isAbsent() && !isCorrection(removal));
+    }
+
+    private boolean isCorrection(Removal removal) {
+        Edit deletion = window.getEdit(removal.seq());
+        return deletion.isTyping && deletion.action != null && !deletion.action.isUndo();
     }
 
     private boolean hasNewline(long startId, long endId, Action action) {
@@ -272,8 +273,10 @@ final class WrittenText {
 
     private void addWritten(Hunk author, List<Fragment> fragments) {
         Action action = author.action;
+        AuthorScreen screen =
+                author == hunk ? ownScreen : new AuthorScreen(window, author, action.seenSeq() < action.screenSeq());
         for (Fragment fragment : fragments) {
-            if (author == hunk && dependsOnUnseenText(fragment)) {
+            if (screen.dependsOnUnseenText(fragment)) {
                 continue;
             }
             // A rival that only moved a fragment may have moved its fault too.
@@ -287,85 +290,6 @@ final class WrittenText {
                 writtenHashes.add(fragment.hash());
             }
         }
-    }
-
-    /**
-     * Returns whether only text that the author has not seen delimits {@code fragment}. All newlines are alike, so a triple does not tell
-     * whether its newline was seen. Inserted keys may meet such a newline, and such text may end a word that is being typed or pasted.
-     */
-    private boolean dependsOnUnseenText(Fragment fragment) {
-        boolean hasUncheckedEnd = fragment.fault() == Dispute.UNWRITTEN_TRIPLE
-                ? fragment.ids().getLength() < 3 && (!hunk.getEdit().isTyping || hunk.inserted.isEmpty())
-                : !(hunk.hasReturned()
-                                && !hunk.action.isUndo()
-                                && fragment.ids().overlaps(hunk.inserted))
-                        && (!hunk.getEdit().isTyping
-                                || (hunk.inserted.isEmpty()
-                                        && hasOnlyOrigins(fragment, origin -> !isOwnAndRecent(origin))));
-        boolean isAtUnseenText = hasUncheckedEnd && adjoinsUnseenText(fragment);
-        if (hunk.action.isUndo()
-                && fragment.fault() == Dispute.UNWRITTEN_TRIPLE
-                && new UndoneStep(window, hunk)
-                        .hasNewTriple(
-                                fragment,
-                                isAtUnseenText || !found.unseenDeletions().isEmpty())) {
-            return true;
-        } else if (!isAtUnseenText) {
-            return false;
-        }
-        if (seenViews.isEmpty()) {
-            // Text that others have cut and pasted since may have been at this position all along.
-            seenViews = List.of(
-                    listScreenHashes(ids -> window.selectSeen(ids, hunk.getEdit(), hunk.action.seenSeq())),
-                    listScreenHashes(this::removeUnseenOrigins));
-        }
-        return !seenViews.stream().allMatch(hashes -> hashes.contains(fragment.hash()));
-    }
-
-    private IdList removeUnseenOrigins(IdList ids) {
-        var kept = new IdList.Builder();
-        for (int run = 0; run < ids.getRunCount(); run++) {
-            long seq = Window.getOriginSeq(ids.getRunStart(run));
-            Edit origin = seq > hunk.action.seenSeq() ? window.findEdit(seq) : null;
-            if (origin == null || origin.client == hunk.getEdit().client) {
-                kept.addRun(ids.getRunStart(run), ids.getRunEnd(run));
-            }
-        }
-        return kept.build();
-    }
-
-    private boolean adjoinsUnseenText(Fragment fragment) {
-        if (hunk.action.screenSeq() <= hunk.action.seenSeq()) {
-            return false;
-        }
-        IdRope screen = window.getScreen(hunk.getEdit());
-        int length = fragment.marked().getLength();
-        for (int index : listEnds(hunk.screenIndex, hunk.screenIndex + hunk.inserted.getLength())) {
-            int start = Math.max(0, index - Fragments.LONG_RADIUS);
-            int offset = screen.slice(start, index + Fragments.LONG_RADIUS)
-                    .indexOf(fragment.marked().getFirstId());
-            IdList context = offset < 0
-                    ? IdList.EMPTY
-                    : screen.slice(
-                            start + offset - WordBoundaries.CONTEXT_LENGTH,
-                            start + offset + length + WordBoundaries.CONTEXT_LENGTH);
-            if (window.selectSeen(context, hunk.getEdit(), hunk.action.seenSeq())
-                            .getLength()
-                    < context.getLength()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Returns the fragments around the hunk on its screen, of the characters that {@code filter} keeps. */
-    private LongSet listScreenHashes(@Nullable UnaryOperator<IdList> filter) {
-        var hashes = new LongSet();
-        var reader = new Fragments(window, hunk.action.readableSeq());
-        for (int index : listEnds(hunk.screenIndex, hunk.screenIndex + hunk.inserted.getLength())) {
-            reader.addHashes(window.getScreen(hunk.getEdit()), index, filter, hashes);
-        }
-        return hashes;
     }
 
     private List<Fragment> listCreatedOnScreen(Hunk author, boolean hidesUnseenKeys) {
@@ -442,7 +366,7 @@ final class WrittenText {
         return created;
     }
 
-    private static int[] listEnds(int start, int end) {
+    static int[] listEnds(int start, int end) {
         return start == end ? new int[] {start} : new int[] {start, end};
     }
 }

@@ -7,6 +7,7 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.store.AttachedProvenances;
@@ -52,8 +53,11 @@ final class EditRecorder {
                 ? submission.originals()
                 : new Originals(Originals.NONE.encoded(), submission.originals().readableVersions());
         boolean hasReferences = !declaration.references().isEmpty() || !originals.isEmpty() || submission.isRestore();
-        // The check takes such an insert for a paste if it equals a deletion, and an undo can bring back a fault.
-        boolean mayReturnDispute = (declaration.isUndo() || (declaration.isOpaque() && delta.getInsertedLength() > 1))
+        // The check takes such an insert for a paste if it equals a deletion, and an undo or a restore can bring back a
+        // fault.
+        boolean mayReturnDispute = (declaration.isUndo()
+                        || RestoreClientId.isRestore(submission.client().clientId())
+                        || (declaration.isOpaque() && delta.getInsertedLength() > 1))
                 && (log.getCommittedHead().conflicts().hasHadConflicts() || log.hasPendingCheck());
         boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
         if (!submission.client().equals(lastClient)) {
@@ -77,9 +81,12 @@ final class EditRecorder {
         }
 
         boolean isKeystroke = delta.getInsertedLength() <= 1 && delta.getLengthChange() == delta.getInsertedLength();
+        // Below feature level 5, that flag alone is not worth a second record for an HTTP edit.
+        boolean mayPassForTyping = declaration.isOffline()
+                && (submission.pipelined() || (isKeystroke && clusterLevel.isEnabled(Feature.DECLARATIONS)));
         // Any other declaration says no more than its absence.
         Provenance provenance = isConcurrent
-                        || declaration.isOffline()
+                        || mayPassForTyping
                         || hasReferences
                         || mayReturnDispute
                         || !(declaration.isOpaque() || isKeystroke)

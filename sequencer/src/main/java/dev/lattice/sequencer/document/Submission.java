@@ -90,6 +90,8 @@ public record Submission(
     Declaration decodeDeclaration() {
         Declaration decoded =
                 declaration.length == 0 ? Declaration.derive(baseSeq, baseSeq) : Declaration.decode(declaration);
+        // An HTTP caller sees no keys while it edits, so it is no typist who shares an index with another.
+        decoded = pipelined ? decoded : decoded.withFlags(true, decoded.isUndo());
         Declaration.References references = decoded.references();
         if (references.isEmpty() || !listener.isSuggester()) {
             return decoded;
