@@ -64,13 +64,11 @@ record UndoneStep(Window window, Hunk hunk) {
         Edit insertion = findInsertion();
         // A replacement is undone in two hunks only if other text has come between its parts.
         boolean isSplit = hunk.getEdit().sourceSeq != Long.MAX_VALUE;
-        return insertion == null || insertion.changes.size() > MAX_CHANGE_COUNT
-                ? isNearChange
-                : lacksFragment(
-                        insertion.seq - 1,
-                        insertion.changes.stream().map(Change::index).toList(),
-                        fragment,
-                        isNearChange || isSplit);
+        if (insertion == null || insertion.changes.size() > MAX_CHANGE_COUNT) {
+            return isNearChange;
+        }
+        List<Integer> indexes = insertion.changes.stream().map(Change::index).toList();
+        return lacksFragment(insertion.seq - 1, indexes, fragment, isNearChange || isSplit);
     }
 
     private boolean lacksFragment(long seq, List<Integer> indexes, Fragment fragment, boolean isNearChange) {
