@@ -9,21 +9,13 @@ import java.util.Arrays;
  * no nodes, because a rope lasts only as long as its {@link Window}.
  */
 final class IdRope {
-    private static final int MAX_CHILD_COUNT = 16;
-
-    /** A run takes twice the bytes of a child, and each version retains a copy of one leaf and its path. */
-    private static final int MAX_LEAF_RUN_COUNT = 8;
-
+    private static final int MAX_WIDTH = 16;
     private static final IdRope[] NO_CHILDREN = {};
-    private static final int[] NO_ENDS = {};
 
     /** Empty in a leaf. */
     private final IdRope[] children;
 
-    /** For each child, the index at which it ends. */
-    private final int[] ends;
-
-    /** The start and the end of each run. Empty in a branch. */
+    /** For each child, the index at which it ends. In a leaf, the start and the end of each run. */
     private final long[] bounds;
 
     private final int length;
@@ -31,28 +23,19 @@ final class IdRope {
     /** Consecutive runs in two leaves count twice. */
     private final int runCount;
 
-    private IdRope(IdRope[] children, int[] ends, int runCount) {
-        this.children = children;
-        this.ends = ends;
+    private IdRope(IdRope[] children, long[] bounds, int length, int runCount) {
         this.runCount = runCount;
-        bounds = IdList.EMPTY.getBounds();
-        length = ends[ends.length - 1];
-    }
-
-    private IdRope(long[] bounds, int length) {
+        this.children = children;
         this.bounds = bounds;
         this.length = length;
-        children = NO_CHILDREN;
-        ends = NO_ENDS;
-        runCount = bounds.length / 2;
     }
 
     static IdRope fromRun(long startId, int length) {
-        return new IdRope(new long[] {startId, startId + length}, length);
+        return new IdRope(NO_CHILDREN, new long[] {startId, startId + length}, length, 1);
     }
 
     private static IdRope createBranch(IdRope... children) {
-        var ends = new int[children.length];
+        var ends = new long[children.length];
         int length = 0;
         int runCount = 0;
         for (int index = 0; index < children.length; index++) {
@@ -60,7 +43,7 @@ final class IdRope {
             length += children[index].length;
             ends[index] = length;
         }
-        return new IdRope(children, ends, runCount);
+        return new IdRope(children, ends, length, runCount);
     }
 
     private static IdRope createLeaf(long[] bounds) {
@@ -68,7 +51,7 @@ final class IdRope {
         for (int offset = 0; offset < bounds.length; offset += 2) {
             length += bounds[offset + 1] - bounds[offset];
         }
-        return new IdRope(bounds, (int) length);
+        return new IdRope(NO_CHILDREN, bounds, (int) length, bounds.length / 2);
     }
 
     int getLength() {
@@ -89,7 +72,7 @@ final class IdRope {
         IdRope node = this;
         while (!node.isLeaf()) {
             int child = node.findChild(firstIndex);
-            if (endIndex > node.ends[child]) {
+            if (endIndex > node.bounds[child]) {
                 break;
             }
             firstIndex -= node.getChildStart(child);
@@ -131,20 +114,20 @@ final class IdRope {
     }
 
     private boolean isOverfull() {
-        return isLeaf() ? runCount > MAX_LEAF_RUN_COUNT : children.length > MAX_CHILD_COUNT;
+        return bounds.length > (isLeaf() ? 2 * MAX_WIDTH : MAX_WIDTH);
     }
 
     /** Returns the child that has {@code index}, or else the last. */
     private int findChild(int index) {
         int child = 0;
-        while (child < children.length - 1 && ends[child] <= index) {
+        while (child < children.length - 1 && bounds[child] <= index) {
             child++;
         }
         return child;
     }
 
     private int getChildStart(int child) {
-        return child == 0 ? 0 : ends[child - 1];
+        return child == 0 ? 0 : (int) bounds[child - 1];
     }
 
     private int countRuns(int start, int end) {
@@ -186,11 +169,11 @@ final class IdRope {
                     .addRun(startId, startId + count)
                     .addSlice(bounds, end, length)
                     .build();
-            return new IdRope(ids.getBounds(), ids.getLength());
+            return new IdRope(NO_CHILDREN, ids.getBounds(), ids.getLength(), ids.getRunCount());
         }
         int child = findChild(start);
         int childStart = getChildStart(child);
-        if (start < 0 || end > ends[child] || end - start == children[child].length) {
+        if (start < 0 || end > bounds[child] || end - start == children[child].length) {
             return deleteInChildren(start, end);
         }
         IdRope changed = children[child].replaceRange(start - childStart, end - childStart, startId, count);
@@ -202,12 +185,13 @@ final class IdRope {
         }
         IdRope[] newChildren = children.clone();
         newChildren[child] = changed;
-        int[] newEnds = ends.clone();
+        long[] ends = bounds.clone();
         int lengthChange = count - (end - start);
-        for (int later = child; later < newEnds.length; later++) {
-            newEnds[later] += lengthChange;
+        for (int later = child; later < ends.length; later++) {
+            ends[later] += lengthChange;
         }
-        return new IdRope(newChildren, newEnds, runCount + changed.runCount - children[child].runCount);
+        return new IdRope(
+                newChildren, ends, length + lengthChange, runCount + changed.runCount - children[child].runCount);
     }
 
     /** Each child loses a prefix or a suffix, so none gains a run. */
@@ -216,9 +200,9 @@ final class IdRope {
         int count = 0;
         for (int child = 0; child < children.length; child++) {
             int childStart = getChildStart(child);
-            if (ends[child] <= start || childStart >= end) {
+            if (bounds[child] <= start || childStart >= end) {
                 kept[count++] = children[child];
-            } else if (childStart < start || ends[child] > end) {
+            } else if (childStart < start || bounds[child] > end) {
                 kept[count++] = children[child].replaceRange(start - childStart, end - childStart, 0, 0);
             }
         }
@@ -232,13 +216,13 @@ final class IdRope {
     private IdRope[] splitNode() {
         if (isLeaf()) {
             return new IdRope[] {
-                createLeaf(Arrays.copyOf(bounds, MAX_LEAF_RUN_COUNT)),
-                createLeaf(Arrays.copyOfRange(bounds, MAX_LEAF_RUN_COUNT, bounds.length))
+                createLeaf(Arrays.copyOf(bounds, MAX_WIDTH)),
+                createLeaf(Arrays.copyOfRange(bounds, MAX_WIDTH, bounds.length))
             };
         }
         return new IdRope[] {
-            createBranch(Arrays.copyOf(children, MAX_CHILD_COUNT / 2)),
-            createBranch(Arrays.copyOfRange(children, MAX_CHILD_COUNT / 2, children.length))
+            createBranch(Arrays.copyOf(children, MAX_WIDTH / 2)),
+            createBranch(Arrays.copyOfRange(children, MAX_WIDTH / 2, children.length))
         };
     }
 }
