@@ -87,3 +87,73 @@ The peer harness on four cores of an idle machine, beside a second cluster on ot
 
 At 60,000 edits/s, `ChangeSpan` took the checks from 0.46 and 0.42 cores to 0.17 and 0.19, and the collectors from 0.41 and 0.52 to 0.34 and 0.33. The four cores stayed saturated: with C2, gateways took 1.3, the sequencers' loops 0.9, compilers 0.45, collectors 0.35 and applies 0.25.
 The serial collector paused for 0.67 cores. C1 stays the default on shared cores: C2 passes no further load, costs the room a quarter more, and starts 11 to 18 s later.
+
+## A third pass
+
+**Both targets stay missed, and this pass changed no default.** Half of 0.4.0's CPU is about 197 µs per keystroke, and the [gateways](gateway-roofline.md) alone take 205. No change to the sequencers can therefore reach it.
+
+All runs used the build of `94ca037d`, with the servers and the generator on three cores of a busy machine. Those cores were nearly saturated, so the runs are invalid for latency, and checks saw more lag than usual. Seventeen runs kept promises 1 to 4.
+The profiled run of the peak is only partly verified: I replaced its cluster during the verification, which then stopped at a refused token after 2,424 of 2,516 documents. One of its sequencers also had an empty cache after the first third, so it had probably handed over its shards.
+
+### The peak
+
+`bench peak --scale 0.1 --seed 270110`, with two rooms of 150 typists instead of one of 300, and 1,000 idle connections: 5,940 keystrokes/s on JDK 17 with C2. One profile of 25 s with kernel stacks, from about second 55.
+
+| Cause | µs per keystroke | Largest parts |
+|---|---|---|
+| Conflict checks of entries | 25 | Collisions 7, screens and hunks 6, the window's two ropes 3 |
+| Conflict rounds | 13 | Listing 7, checkpoints 3, the worker on the event loop 3 |
+| Compilation | 19 | 60 in seconds 18 to 33. The nodes had warmed up on the same three cores; on 32 it is 13 |
+| Collection pauses | 17 | Card scans and the copies that they cause 15 |
+| Concurrent marking and refinement | 9 | The profile includes the cycle that each node starts every two minutes |
+| Replication and commits on the loop | 13 | Fan-out 2 |
+| Applies, on three replicas | 12 | RocksDB's point reads 3, its writes 2, snapshots 2 |
+| Submits | 10 | Transforming and applying 3 |
+| The journal | 7 | Syncs 4 |
+| Wakeups; sends and receives | 5; 4 | |
+| Memtable flushes; standby versions; ticks and health | 3; 2; 3 | No compaction ran |
+| The rest, mostly Netty and executors | 18 | |
+| **Total** | **160** | |
+
+Across those rows, presence took 1.4 µs, metrics 1.1, the archiver's polls 0.6, and opens and closes 0.6 with so few idle connections. The scrub had finished its pass; in an earlier profile it took 3.
+The coordinators add 0.10 cores, which is 6 µs at a quarter of the peak. The sequencers allocate about 37 kB per keystroke, half of it in conflict work.
+
+**I expected background work to be a large part. It is under a tenth.** The largest cause is conflict detection, at 38 µs and much of the collectors' 26. No Java method has over 1.1% of the samples by itself, so what remains needs a new design:
+IDs that [number a client's characters](detector-cost.md#on-a-cluster), an incremental listing, and versions that do not copy a path of `IdRope` for each key. In a class histogram those paths were about 800 of the window's bytes per entry. None was built.
+
+### Many documents
+
+peer-bench needs 18 cores and was not run again. `bench many-documents` stood in, with three typists in each of 1,000 documents of about 10,000 characters, no presence and C1: 15,020 keystrokes/s.
+
+| Part | µs per keystroke |
+|---|---|
+| Conflict checks and rounds, of which fragments are a quarter | 48 |
+| The sequencers' event loops | 30 |
+| Their collection pauses | 16 |
+| Applies, of which snapshots are a quarter | 11 |
+| Journals and the sequencers' other threads | 4 |
+| Gateways, of which `send` is a third | 29 |
+| Coordinators and the archiver | 11 |
+| **Total** | **149** |
+
+60,000 edits/s on four cores allow 67 µs with no reserve. These typists jump to each other's carets, and peer-bench's checks [took only 3 µs](#four-cores). Without any check or collection, the other rows still add up to 85; larger batches lower them at a higher rate, but not far enough.
+
+### Failed attempts
+
+The collectors' figures are the ms per second of the three sequencers' pause threads, in alternating runs with C1.
+
+| Attempt | Load | Without | With |
+|---|---|---|---|
+| `-XX:-ResizePLAB` | The peak, JDK 17 | 72, 65, 65 | 56, 56, 55 |
+| | Many documents, JDK 17 | 239, 247 | 208, 194 |
+| | The peak, JDK 17, tenuring threshold 0 | 84 | 53 |
+| | The peak, **JDK 25,** tenuring threshold 0 as on a dedicated node | 66, 63 | **77, 76** |
+| A tenuring threshold of 0 by itself | The peak, JDK 17 | 72 | 84, and 12 of refinement |
+
+- **Fixed promotion buffers** ("Keep the sequencer's promotion buffers small") shorten JDK 17's walk through the block offset table, which was a fifth of a pause. They save 0.7% of the servers' CPU at the peak, which their totals do not show: 251, 266 and 259 µs against 273, 247 and 252.
+  They cost JDK 25 as much, and that gain does not justify options by JDK version. With many collector threads it was not measured. On JDK 17, `LATTICE_JAVA_OPTS` can set it.
+- **A tenuring threshold of 0.** The survivor space overflows, so I expected each object to be copied once instead of twice. The pauses got no cheaper.
+- **Smaller nodes in `IdRope`** ("Use int offsets and narrower leaves in IdRope"). In a microbenchmark with equal results, an edit allocated 1,035 bytes instead of 1,214 with 300 typists, and 869 instead of 991 with ten. With its slices it took 1,657 ns against 1,674, and 1,056 against 1,008.
+  That is 0.5% of a keystroke's allocation, and no time. Branches of eight children were a third slower.
+
+The commit after each of the two named ones reverts it.
