@@ -33,7 +33,6 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
 
     private static final int MIN_INTERVAL_WEIGHT = 8192;
     private static final int RETENTION_FACTOR = 8;
-    private static final int INTERVAL_DIVISOR = 4;
 
     static SnapshotSchedule readFrom(ByteReader reader) {
         return new SnapshotSchedule(reader.readVarint(), reader.readVarint(), reader.readVarint(), reader.readVarint());
@@ -73,8 +72,7 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
 
     SnapshotSchedule addSnapshot(long seq, int byteCount) {
         long weight = unretainedWeight + tailWeight;
-        long retentionWeight = RETENTION_FACTOR * Math.max(MIN_INTERVAL_WEIGHT, latestBytes);
-        return new SnapshotSchedule(seq, byteCount, 0, weight >= retentionWeight ? 0 : weight);
+        return new SnapshotSchedule(seq, byteCount, 0, weight >= RETENTION_FACTOR * getIntervalWeight() ? 0 : weight);
     }
 
     /** Waits another interval after a snapshot could not be built. */
@@ -83,7 +81,7 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
     }
 
     private long getIntervalWeight() {
-        return Math.max(MIN_INTERVAL_WEIGHT, latestBytes / INTERVAL_DIVISOR);
+        return Math.max(MIN_INTERVAL_WEIGHT, latestBytes);
     }
 
     @Override
