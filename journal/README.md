@@ -110,7 +110,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [declared-edits](declared-edits.md) | The detector: outlines, identities, text that nobody wrote, each rule's gain, and the earlier detector beside it |
 | [conflict-worker](conflict-worker.md) | Running the detector on the owner: when a check is due, lazy checkpoints, freezes, level 4 |
 | [level-4-conflicts](level-4-conflicts.md) | Provenances and checkpoints in records that release 0.4.0 stores and never reads |
-| [takeover-cost](takeover-cost.md) | Replays and threads of conflict checks after an owner change |
+| [takeover-cost](takeover-cost.md) | What loads and conflict checks read after an owner change, and more frequent snapshots |
 | [comments](comments.md) | Ranges by replay instead of attributes, and private threads that leave no trace |
 | [distant-edits](distant-edits.md) | Checking only the edits that are near another, from memory |
 | [detector-cost](detector-cost.md) | The CPU and garbage of the detector in a busy room, replacing a window without a replay, and the causes of false marks |

@@ -57,3 +57,13 @@ The round trips that remain are 6.5 of about 7 ms, so half of an open is still C
 | `DecompressionStream` in the SDK | It is asynchronous, and the entries behind a snapshot are applied synchronously. `fflate` is not |
 
 A client below level 3 that opens at the same moment causes a second, uncompressed read. HTTP reads are not compressed; a load balancer can do that.
+
+## At the three-site peak
+
+There, a cold open of 350,000 characters had a p99 of 1,362 ms, and I suspected a queue on the sequencer. I found none in the steady state.
+
+- In [that run](../bench/results/cluster/three-sites-fixed.txt), *every* open had a p50 of 474 ms and a p99 of 1,249. A bare round trip took 88 and 189 ms, and an open has at least five with TLS. The large document added 100 ms at the median, and 113 at the p99.
+- In [eight local runs](takeover-cost.md#what-a-takeover-reads) with clients 80 ms away, reads of large contents waited under 1 ms for a thread at the median, and took 4 to 6 ms of CPU. The longest wait was 14 ms, apart from 119 ms in a run that was short of CPU.
+  A cold open took 291 to 312 ms at the median, 23 to 36 ms more than other opens, of which 240 are three round trips.
+
+After an owner change, opens did wait behind the loads of active documents, which now have their own queue. The target's p99 was not shown on either setup.

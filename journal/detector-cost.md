@@ -52,6 +52,22 @@ Three alternating runs of the first and the last build, on a saturated machine:
 
 What remains is structural: each key is a run of its own, so every slice and lookup of typed text costs by the character. IDs that number a *client's* characters would make a typed word one run. Every rule reads an ID's entry from its high bits, so that was not tried.
 
+### With the options of a dedicated sequencer
+
+The same probe, with 300 Java typists and nine servers on three cores, at a load average near 100. The owner's cores cover 25 s of steady typing. No run had a change that aims at this cost.
+
+| Options | Owner's cores | Lists | Freezes | Lists; freezes from 2 s after the kill |
+|---|---|---|---|---|
+| Local cluster, with a profiler | 0.41 | Not probed | Not probed | |
+| Local cluster | 0.38 | 24 to 350 ms | 38 to 134 ms | 79 to 191; 145 to 329 ms |
+| Dedicated, with a profiler | 0.37 | 28 to 240 ms | Not probed | 46 to 276 ms |
+| Dedicated | 0.31 | 25 to 162 ms | 41 to 256 ms | 50 to 243; 93 to 282 ms |
+
+**0.4 cores hold without a profiler, and 200 ms for every answer is still missed.** Collections took 31% of the owner's samples in a local cluster, whose small heap is marked repeatedly, and 6% with a dedicated node's. There, checks took 47%, the event loop 21% and compilation 17%.
+
+A request waits for the running round, with a mean of 34 to 43 ms of CPU, and for its own, with a median of 30 ms. After the kill, two sequencers commit through the coordinators on saturated cores, and rounds took up to twice their CPU time.
+The new owner also spends 0.4 to 0.75 s of CPU on [one replay](takeover-cost.md#open), so the first list took 0.9 to 1.7 s. Not tried: leaving the periodic checkpoint out of a round for which a request waits, which would save that request its commit.
+
 ## False marks
 
 Of 2,076 final conflicts in 3,000 schedules of the Java oracle, 476 cover no fault that it knows.

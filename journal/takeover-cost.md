@@ -32,7 +32,65 @@ Recorded rooms without such entries give the same conflicts at the same cost, so
 
 A round for which no request waits is also postponed while loads are queued, or half of the small reads' permits are taken.
 
+## What a takeover reads
+
+With the first three changes, a takeover of 28 shards on real machines still read 100,000 stored entries a second for 10 s, and the return of a site about 9 million entries.
+
+I ran a seventh of that takeover on three shared cores: three sequencers with 2,700 keystrokes/s from clients 80 ms away, in one room of 100 typists, 40 documents of 5 or more and 700 small ones. The room's owner was killed after 80 s.
+A temporary patch logged each read's CPU, wait and callers. In the next 12 s:
+
+| Cause | Entries | Change |
+|---|---|---|
+| Loads of about 270 documents | 57,000 | None; see below |
+| Checks that build a version from a snapshot: the checkpoint's, and one for each extension of the window | 84,000 | A load keeps the versions 160, 640 and 2,560 entries before its end (`VersionSeries`), and a checker keeps those of its own last read. A first round waits for the load |
+| `OldDeletions` | 71,000 | Deleted. The checkpoint has a `DisputedDeletion` for each deletion of disputed text: its length, hash, user and marked words |
+| Replays of a window | 24,000 | None |
+
+Two suspects were innocent: a document with only idle readers is not loaded, and no check precedes a first keystroke.
+A third was real. Loads shared the queue of lookups, so a typist whose document had loaded waited again for its client's row, behind all other loads, and so did opens. They now have the class `SMALL_LOAD`.
+
+`TakeoverWorkTest` counts each effect by itself:
+
+| Case | Before | After |
+|---|---|---|
+| Entries read for a document with 3,000 in its tail, an open conflict and a deleted one | 8,963 | Under 4,500 |
+| Snapshots read for three checks that reach ever further back | 4 | 1 |
+| Snapshots read for a pending check beside a load | 1 | 0 |
+| Loads of 1,000 that precede a new client's first edit and a creation | 1,000 | Under 500 |
+
+Four pairs of cluster runs, old and new alternately, at a load average of 70 to 107. The first pair lacks the wait for the load:
+
+| | Before | After |
+|---|---|---|
+| Thousands of entries that checks read | 167, 76, 63, 153 | 88, 75, 58, 83 |
+| Snapshots that checks read | 44, 42, 34, 50 | 25, 14, 11, 13 |
+| Longest wait for a client's row, ms | 163, 36, 82, 70 | 26, 64, 25, 53 |
+| First to 90% of the loads, ms | 233, 135, 138, 237 | 172, 199, 252, 133 |
+| Longest pause, ms | 916, 593, 675, 1,029 | 712, 870, 1,454, 696 |
+
+**The reads fell by a third, and the pause did not measurably.** It follows the machine: the first load, which no change affects, ended 177 to 527 ms after the kill. In the run of 1,454 ms, the generator lagged by up to 350 ms from 14 s before the kill.
+
+**I was wrong to take entries for the cost.** Reading and applying one takes 0.4 to 2 µs, and a load 0.3 to 0.6 ms in all, with a flat profile. Replaying one through the detector takes 10 to 30 µs. A sequencer's 1,900 active documents thus need about 1.4 s of CPU, shared among its successors, and a hot room up to 0.75 s more.
+
+### More snapshots
+
+A load replays 875 entries on average once histories are long. The commit "Try four times as many snapshots" shortened that, and the next one removed it. 1,000 contracts with 5,000 keystrokes each, through `DocumentApplier` into RocksDB; three alternating runs:
+
+| Interval | Entries replayed | Load, µs | A replica's CPU per entry, µs | Disk, MB |
+|---|---|---|---|---|
+| As before (chosen) | 875 | 708, 771, 816 | 3.8, 4.5, 4.3 | 66 |
+| A quarter | 232 | 496, 424, 401 | 6.0, 7.0, 7.5 | 91 |
+
+It would save 0.5 s of CPU per takeover, and cost each sequencer 0.05 cores at all times. A snapshot at each planned handover was not built: writing it costs the successor the same replay.
+
+### Differences from a single detector
+
+A random test of undeclared cuts and pastes, with a new owner after each edit, differed from a single detector in 38 of 10,000 seeds with `OldDeletions`; see [the bug](bugs/new-owner-misses-repeated-cut.md). It differs in 6 with the summaries, 4 of them new.
+In those, a user pastes *undisputed* text that was cut before the window into a marked word. The new owner takes it for typed text, which can end that mark. The earlier code had the same gap, unless it happened to replay for another reason. Closing it needs a hash of every deletion.
+Without such pastes, the first difference is at seed 8,300, where the new owner has one more mark. 2,300 new simulator seeds, from 714160000, found none.
+
 ## Open
 
-**Missed: a takeover in 0.5 s.** On real machines with the first three changes, a takeover of 28 shards still read 100,000 stored entries a second for 10 s, and the return of a site about 9 million entries. No profile covers those seconds.
-Each load replays the entries after its snapshot, and `OldDeletions` reads up to 20,000 for each document with deleted disputes. Storing those hashes and words in the checkpoint would remove the second part.
+- **Missed: a takeover in 0.5 s** on these cores, with clients 80 ms away. Real machines were not measured with these changes.
+- In a hot room, some undeclared insert soon matches a summary, and the window is then replayed by up to 20,000 entries. The SDK declares its sources, and causes no such replay.
+- A version just before the latest snapshot is built from the last *retained* one, up to eight intervals back: 39,000 entries and 37 ms in one hot room. Keeping the previous snapshot would cost a third copy of each document.
