@@ -68,7 +68,7 @@ Four pairs of cluster runs, old and new alternately, at a load average of 70 to 
 | First to 90% of the loads, ms | 233, 135, 138, 237 | 172, 199, 252, 133 |
 | Longest pause, ms | 916, 593, 675, 1,029 | 712, 870, 1,454, 696 |
 
-**The reads fell by a third, and the pause did not measurably.** It follows the machine: the first load, which no change affects, ended 177 to 527 ms after the kill. In the run of 1,454 ms, the generator lagged by up to 350 ms from 14 s before the kill.
+**The checks' reads fell by a third, and the pause did not measurably.** It follows the machine: the first load, which no change affects, ended 177 to 527 ms after the kill. In the run of 1,454 ms, the generator lagged by up to 350 ms from 14 s before the kill.
 
 **I was wrong to take entries for the cost.** Reading and applying one takes 0.4 to 2 µs, and a load 0.3 to 0.6 ms in all, with a flat profile. Replaying one through the detector takes 10 to 30 µs. A sequencer's 1,900 active documents thus need about 1.4 s of CPU, shared among its successors, and a hot room up to 0.75 s more.
 
@@ -93,4 +93,4 @@ Without such pastes, the first difference is at seed 8,300, where the new owner 
 
 - **Missed: a takeover in 0.5 s** on these cores, with clients 80 ms away. Real machines were not measured with these changes.
 - In a hot room, some undeclared insert soon matches a summary, and the window is then replayed by up to 20,000 entries. The SDK declares its sources, and causes no such replay.
-- A version just before the latest snapshot is built from the last *retained* one, up to eight intervals back: 39,000 entries and 37 ms in one hot room. Keeping the previous snapshot would cost a third copy of each document.
+- A version just before the latest snapshot is built from the last *retained* one, up to eight intervals back: 39,000 entries and 37 ms in one hot room. Keeping the previous snapshot would cost one more copy of each edited document.
