@@ -6,7 +6,6 @@ import { Edit } from "../delta/edit.js";
 import { prepareEdit, requireInitialSchema } from "../delta/prepare-edit.js";
 import { getRunText } from "../delta/runs.js";
 import { LatticeError } from "../errors.js";
-import { createId } from "../layout/ids.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
@@ -26,19 +25,15 @@ import { orderLastLineInserts } from "./last-line-order.js";
 import { LazyChange } from "./lazy-change.js";
 import { LocalCopy } from "./local-copy.js";
 import { LocalEditor } from "./local-editor.js";
+import { LocalSuggestions } from "./local-suggestions.js";
 import { ParticipantTracker } from "./participant-tracker.js";
 import { createRejection, getInsertedText } from "./rejection.js";
 import { SelectionPublisher } from "./selection-publisher.js";
 import { computeSnapshotChange } from "./snapshot-change.js";
 import { isReadOnlyRole } from "../roles.js";
 import { listSuggestions, type Suggestion } from "../suggestions/listing.js";
-import { getSuggestionId } from "../suggestions/marks.js";
-import { type Decision, resolveSuggestions } from "../suggestions/resolution.js";
+import type { Decision } from "../suggestions/resolution.js";
 import { isSuggesterEdit } from "../suggestions/suggester-rules.js";
-import { trackEdit } from "../suggestions/tracking.js";
-
-/** A copy that is behind needs a second attempt, and any further one needs another concurrent resolution. */
-const MAX_RESUBMISSION_COUNT = 5;
 
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
@@ -58,6 +53,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   readonly #session: Session;
   readonly #conflicts: ConflictList;
   readonly #editor: LocalEditor;
+  readonly #suggestions: LocalSuggestions;
   readonly #selection: SelectionPublisher;
   readonly #participants: ParticipantTracker | null;
   readonly #recordWriter: RecordWriter | null;
@@ -71,8 +67,6 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #lastMissedSeq = 0;
   /** Whether the application calls `setDisplayedSeq`. */
   #reportsDisplays = false;
-  /** Since this client's last entry. */
-  #resubmissionCount = 0;
 
   constructor(
     platform: Platform,
@@ -92,6 +86,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       handleOverlap: (overlap) => this.emit("overlap", overlap),
     });
     this.#editor = new LocalEditor(this.#state, this.#copy, this.#conflicts, options, this);
+    this.#suggestions = new LocalSuggestions(this.#state, this.#copy, this);
     this.id = id;
     this.comments = new CommentList(client, this.#state, {
       id,
@@ -194,8 +189,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   prepareSuggestion(delta: DeltaLike): Delta {
-    const plain = prepareEdit(delta, this.getLength(), this.#copy.readRange).toDelta();
-    return this.prepareEdit(trackEdit(plain, this.#copy.readRange, this.user).edit);
+    return this.#suggestions.prepareSuggestion(delta);
   }
 
   getSuggestions(): Suggestion[] {
@@ -376,7 +370,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void {
-    this.#resubmissionCount = 0;
+    this.#suggestions.handleOwnEntry();
     this.#copy.applyOwnEntry(logged, acknowledged.edit);
     this.#state.recentEntries.addEntry(logged);
     this.#editor.lineFormats.handleOwnEntry(logged);
@@ -385,25 +379,15 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
   }
 
-  /** The owner refuses a suggester's edit if the role is new, or if it changes a suggestion that was accepted meanwhile. */
-  replaceRejectedEdits({ code }: LatticeError, rejected: readonly PendingEdit[]): PendingEdit | undefined {
-    if (code !== "forbidden" || !this.isSuggester || ++this.#resubmissionCount > MAX_RESUBMISSION_COUNT)
-      return undefined;
-    const composed = Edit.composeAll(rejected.map(({ edit }) => edit));
-    const { edit, correction } = trackEdit(composed.toDelta(), this.#copy.readRange, this.user, createId());
-    let replacement;
-    try {
-      replacement = this.validateEdit(edit);
-    } catch (error) {
-      if (error instanceof LatticeError) return undefined;
-      throw error;
-    }
-    const seenSeq = Math.min(this.seq, ...rejected.map(({ declaration }) => declaration?.seenSeq ?? this.seq));
+  replaceRejectedEdits(error: LatticeError, rejected: readonly PendingEdit[]): PendingEdit | undefined {
+    const resubmission = this.#suggestions.prepareResubmission(error, rejected);
+    if (resubmission === undefined) return undefined;
+    const { edit, seenSeq, correction } = resubmission;
     this.#editor.reset();
     this.#conflicts.forgetPendingEdits();
-    const pendingEdit = this.#state.addLocalEdit(replacement, { seenSeq, references: {}, isTyped: false });
+    const pendingEdit = this.#state.addLocalEdit(edit, { seenSeq, references: {}, isTyped: false });
     void this.#recordWriter?.requestWrite();
-    this.#reportChange("revert", { edit: Edit.fromOps(correction.ops), deletedAddresses: [] }, this.#state);
+    this.#reportChange("revert", { edit: correction, deletedAddresses: [] }, this.#state);
     return pendingEdit;
   }
 
@@ -517,12 +501,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   #resolveSuggestions(decision: Decision, ids: readonly string[] | undefined): Delta | null {
-    const selectedIds = ids && new Set(ids);
-    const edit = resolveSuggestions(
-      this.#readRange(),
-      decision,
-      (mark) => selectedIds?.has(getSuggestionId(mark)) ?? (decision !== "withdraw" || mark.author === this.user),
-    );
+    const edit = this.#suggestions.prepareDecision(decision, ids);
     if (edit.ops.length === 0) return null;
     void this.#editor.submitEdit(edit, { undo: "step" }, true);
     return edit;
