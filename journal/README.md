@@ -79,7 +79,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | Entry | Subject |
 |---|---|
 | [flush-tick](flush-tick.md) | Batching a hot document's edits at the gateway or at the owner |
-| [reconnect-storm](reconnect-storm.md) | Admitting 10,000 reconnecting clients, with and without TLS |
+| [reconnect-storm](reconnect-storm.md) | Admitting 10,000 reconnecting clients, with and without TLS, and those of a lost site |
 | [rolling-restart](rolling-restart.md) | Moving a stopping gateway's clients without a pause, and filling it again |
 | [overload](overload.md) | A saturated gateway that accepted nobody, rolling restarts, and slow readers in the kernel |
 | [overload-recovery](overload-recovery.md) | Recovery from overloads, evictions under bulk work, and repeats of unexplained runs |

@@ -129,3 +129,18 @@ One run per row on a quiet 32-core machine, so small differences mean nothing. A
 - Five of six runs with 300 typists had a maximum of 200 to 390 ms, which made their p99. It was neither the controller, nor a collection, nor the machine: a log of class loading put it at the room's first
   conflict mark. An SDK without presence retained no entries, so it could not move that mark to its version, and all 300 listed the conflicts at once. It now retains 256 to 512.
 - Nothing measures congestion towards clients. The budget bounds the writes instead, and was not tried on networked machines here.
+
+## At three sites
+
+One gateway with its share of the three-site peak: 10,779 TLS connections at 80 ms, 1,650 keystrokes/s, and three sequencers 15 ms apart. One room of 81 typists stands for its part of the ten hot rooms. One run each, on four shared cores.
+Packets are an estimate, from one acknowledgement per message to a client and about 1.5 per keystroke on the links.
+
+| Limit of the budget's delay | Messages to clients per keystroke | Packets | Worst class: p50; p99 of a typical 2 s, ms | Gateway cores |
+|---|---|---|---|---|
+| 32 ms (kept) | 9.8 | About 22 | 137; 157 | 0.40 |
+| 48 ms | 7.9 | About 18 | 150; 176 | 0.29 |
+
+The first run's p99 is from its first 20 s. A profiler and other load disturbed the rest, which made its whole p99 297 ms, against 184 in the second run. On real machines, the earlier rules had sent 11.1 messages and 25 packets, with another shape of the load.
+
+**16 packets are not reached.** They would take about 64 ms, and leave under 10 of the 200 ms for everything that a real network adds. At 22, a gateway moves 36,000 packets/s, which is below the knee of 45,000.
+Where a queue does form, the queueing rule already raises the delay to 64 ms. A limit of 48 ms would also miss the target of 50 ms within one site.

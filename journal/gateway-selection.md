@@ -83,6 +83,7 @@ Attempts are staggered, as in RFC 8305. A return is a single attempt, whose fail
 | A handshake completes | Sends `OPEN` on it, unless another awaits its `OPENED`, and starts no further attempt meanwhile |
 | `OPENED` | Closes its other connections |
 | It returns to the gateway that holds its upload | Waits 2 s before it starts another attempt |
+| It has lost its connection without a pending edit, and tries a gateway of its route | Waits 1.5 s, plus up to a quarter, before it starts a second attempt ([why](reconnect-storm.md#a-lost-site)) |
 | An attempt fails | Sends `OPEN` on another that has completed its handshake, or starts one after a random backoff |
 | A handshake has taken 3 s, or 1.5 s if it started beside one with the full timeout | Gives it up. Both timeouts double after every three expiries, up to 24 and 12 s, because an overloaded gateway would otherwise complete only handshakes whose clients have left |
 

@@ -105,3 +105,16 @@ needs an interrupt between cores. No server pays that for a remote client. Gener
 
 With the servers of 0.4.0, the gateways' kernel time fell from 4.5 cores (three runs) to 2.8 (one run), and the generators' loops from 8.8 to 6.4. So that release takes 466 µs per keystroke with this generator, against 569 to 706 with its own.
 This is no gain of the product. Compare releases with one generator, through `--server-release`. Two loops per generator instead of four saved the generators 0.5 cores and the servers nothing.
+
+## Lag at the three-site peak
+
+The last runs on real machines were invalid, with a lag of 31 to 53 ms at p99. I looked for a cause in the generator, with one machine's share of that load: 10,779 TLS connections, 1,650 keystrokes/s and contracts of real length, on JDK 25 with ZGC.
+Its lag was 2.8 and 8.5 ms at p99 in two runs, on four cores that also ran the cluster. It allocated 53 MB/s. The first run's log had no allocation stall and no pause over 10 ms, and no method stood out in its profile.
+**I found no cause of the steady lag.** Earlier runs on such machines had 8 and 10 ms at a higher CPU use, so my guess is the time that the hosts withheld.
+
+A reconnect storm did show two faults:
+
+- **Idle clients' handshakes ran on the typists' threads,** and delayed their keystrokes and deliveries by seconds. Idle connections and cold opens now have loops of their own.
+- **The lag probe ran once per turn of its loop.** Turns of over 50 ms therefore added up to a lag of 5 s that no task had. It now records all overdue probes at once, as a typist does with its keys.
+
+With both changes, the lag in [that storm](reconnect-storm.md#a-lost-site) was 224 to 865 ms at p99 instead of 3,461, with the same servers and client. They were not measured apart.

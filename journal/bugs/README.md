@@ -397,6 +397,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
 | [two-sentences-marked](two-sentences-marked.md) | two sentences that were typed at one index got a false mark after a short disconnect |
 | [typed-numbers-marked](typed-numbers-marked.md) | two typists who each began a number before another got a false mark |
+| [typist-waits-behind-idle-lookups](typist-waits-behind-idle-lookups.md) | after a lost site, a keystroke could wait for thousands of idle documents' reads |
 | [undo-alignment-blocks-copy](undo-alignment-blocks-copy.md) | one entry blocked a copy for seconds after a large own paste |
 | [undo-changes-another-word](undo-changes-another-word.md) | an undo fused two words, or gave a third number, unmarked |
 | [undo-ends-conflict](undo-ends-conflict.md) | an undo ended a conflict, and left text that nobody wrote |
