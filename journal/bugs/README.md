@@ -359,6 +359,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [slow-storage-leaves-origin](slow-storage-leaves-origin.md) | the editor left the origin that held its unsaved edits |
 | [small-clock-error-hides-versions](small-clock-error-hides-versions.md) | a query by time returns an old version after a clock ran minutes ahead |
 | [small-inserts-delay-conflict-lists](small-inserts-delay-conflict-lists.md) | one user's small inserts delayed other users' conflict lists by up to 39 s |
+| [stale-delegate-position](stale-delegate-position.md) | a delegate's position of a lost entry replaced an acknowledged one |
 | [stale-retraction-removes-conflict](stale-retraction-removes-conflict.md) | a delayed `DELETE ?reverted=true` removed a reopened conflict |
 | [stale-revocation](stale-revocation.md) | a delayed attempt of a revocation revoked the token that was issued after it |
 | [stalled-typists-marked](stalled-typists-marked.md) | two whole sentences at one index got a false mark on slow links that stall |

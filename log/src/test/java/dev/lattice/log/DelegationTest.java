@@ -329,6 +329,42 @@ class DelegationTest {
         assertShardWaitsFor(follower);
     }
 
+    /** Only one delegate has the position of a lost entry. The resumed owner fences the other, and later delegates to the first. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1", "5, 0", "5, 1"})
+    void delegateWithPositionOfLostEntryWitnessesNoFork(int lostCount, int earlierForkCount) {
+        TestNode unawareDelegate = delegates.get(0);
+        TestNode staleDelegate = delegates.get(1);
+        removeReplica();
+        Runnable restoreSnapshot = owner.saveMachine();
+        unawareDelegate.getProcess().pause();
+        for (int index = 0; index < lostCount; index++) {
+            assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
+        }
+        cluster.runFor(Duration.ofMillis(20));
+        assertThat(cluster.getHistory(0).getEntryCount()).isZero();
+        cluster.getNodes().forEach(TestNode::kill);
+        absent.start();
+        unawareDelegate.start();
+
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.commitEntries(0, earlierForkCount);
+        staleDelegate.start();
+        cluster.runFor(Duration.ofSeconds(10));
+        owner.getLog().setDegradedNodes(List.of(unawareDelegate.getNodeId()));
+        cluster.runFor(STEP);
+        owner.getUser().tryAppend(0, 20);
+        cluster.runFor(Duration.ofMillis(20));
+        cluster.getNodes().forEach(TestNode::kill);
+        List.of(follower, absent, staleDelegate).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.assertReplicasConverge();
+    }
+
     @Test
     void delegatesFenceOwnerThatFollowerWithForgottenPromiseAccepts() {
         cluster.isolateNode(absent);

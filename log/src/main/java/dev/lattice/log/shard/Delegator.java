@@ -54,6 +54,12 @@ final class Delegator {
     /** The members, and each delegate that has refused a delegation of this epoch. */
     private final Set<String> excludedIds;
 
+    /**
+     * The delegates of this epoch that have not answered a fence since. After a resume from a snapshot, one of them may hold
+     * the position of an entry that this node has lost, which a takeover would prefer to the entry that replaces it.
+     */
+    private final Set<Peer> unfencedDelegates = new HashSet<>();
+
     private Phase phase = Phase.CLOSED;
     private @Nullable Delegation delegation;
     private List<Voter> inSyncMembers = List.of();
@@ -201,9 +207,14 @@ final class Delegator {
 
     /** The caller has checked that the owner's log contains the delegate's commit. */
     void handleFenceReply(Peer peer, PeerResponse.FenceDelegationsReply reply) {
-        if (phase != Phase.CLOSING
-                || reply.number() <= delegationCount
-                || !getDelegation().isWitnessedBy(peer.getNodeId(), reply.firstIncarnation())) {
+        if (reply.number() <= delegationCount) {
+            return;
+        }
+        if (unfencedDelegates.remove(peer) && phase == Phase.CLOSED) {
+            openIfDue();
+            return;
+        }
+        if (phase != Phase.CLOSING || !getDelegation().isWitnessedBy(peer.getNodeId(), reply.firstIncarnation())) {
             return;
         }
         // An owner that has resumed from a snapshot has forgotten the commits that it has sent since.
@@ -235,6 +246,12 @@ final class Delegator {
                 .map(member -> record.replicas().get(members.indexOf(member)))
                 .toList();
         List<Peer> peers = DelegateSelector.selectDelegates(services, inSyncIds, excludedIds);
+        if (peers.stream().anyMatch(unfencedDelegates::contains)) {
+            if (services.getNanos() >= nextFenceNanos) {
+                sendFences(peers);
+            }
+            return true;
+        }
         if (!peers.isEmpty()) {
             openDelegation(inSync, inSyncIds, peers);
         }
@@ -268,6 +285,7 @@ final class Delegator {
                         .toList());
         phase = Phase.OPENING;
         delegation = opened;
+        unfencedDelegates.addAll(peers);
         openingStartNanos = services.getNanos();
         inSyncMembers = inSync;
         List<FollowerProgress> followers = inSync.stream()
@@ -297,9 +315,13 @@ final class Delegator {
     }
 
     private void sendFences() {
+        sendFences(delegates.stream().map(DelegateProgress::getPeer).toList());
+    }
+
+    private void sendFences(List<Peer> peers) {
         nextFenceNanos = services.getNanos() + context.settings().getRetryDelayNanos();
         var fence = new PeerRequest.FenceDelegations(record.shard(), record.epoch(), delegationCount + 1);
-        delegates.forEach(delegate -> delegate.getPeer().scheduleRequest(fence));
+        peers.forEach(peer -> peer.scheduleRequest(fence));
     }
 
     private Delegation getDelegation() {
