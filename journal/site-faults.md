@@ -36,7 +36,7 @@ The moves and cascades have unit tests only. The cascade itself needs many machi
 
 `SiteTest`'s two cases of 5% loss [failed once](changed-tests.md), with a wait of 227 ms. The test is deterministic, so that build had another schedule. With seeds 1 to 150, 4 of 300 runs fail alike, with waits of 242 to 338 ms in the first 3 s after the test's allowance of 10 s, and none later.
 
-Losses are noticed at random times. In all four, the first verdicts evicted one gateway at each end of the link, or one beside it, which filled the cap. Only later did they settle on one site, whose sequencer and remaining clients then moved late.
+Losses are noticed at random times. In all four, the first verdicts evicted one gateway at each end of the link, which filled the cap. Only later did they settle on one site, whose sequencer and remaining clients then moved late.
 So recovery from loss takes over 10 s in about 1% of the cases. That is not fixed, and the test keeps its seed and its limits.
 
 ## Real processes
