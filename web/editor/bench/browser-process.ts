@@ -143,6 +143,14 @@ function getInsertedText({ ops }: Pick<Delta, "ops">): string {
   return ops.map(({ insert }) => (typeof insert === "string" ? insert : "")).join("");
 }
 
+/** Runs in the page. A cross-reference displays a label, and is stored as U+FFFC. */
+function readDisplayedText(root: Element): string {
+  const copy = root.cloneNode(true) as Element;
+  for (const object of copy.querySelectorAll("[data-object]")) object.textContent = "\ufffc";
+  const lines = copy.querySelectorAll(":scope > :not(.lattice-table), td > *");
+  return [...lines].map((line) => `${line.textContent}\n`).join("");
+}
+
 async function checkPage(): Promise<void> {
   await collectPaints();
   recorder = undefined;
@@ -152,7 +160,7 @@ async function checkPage(): Promise<void> {
       unpaintedTimes[source].map(() => null),
     );
   const { content } = await client.requestJson<{ content: Delta }>(`/v1/documents/${options.documentId}`);
-  const text = await textbox.evaluate((root) => [...root.children].map((line) => `${line.textContent}\n`).join(""));
+  const text = await textbox.evaluate(readDisplayedText);
   if (text !== getInsertedText(content)) reportError("displays other text than is stored");
   // A repair of a line's format moves a newline.
   if (loggedText.replaceAll("\n", "") !== typedText) reportError("saved other characters than were typed");

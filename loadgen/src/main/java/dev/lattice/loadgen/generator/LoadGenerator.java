@@ -4,6 +4,7 @@ import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.ClientHistory;
 import dev.lattice.loadgen.check.DocumentDigest;
 import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.http.CommentWriter;
 import dev.lattice.loadgen.http.GatewayApi;
 import dev.lattice.loadgen.http.ParallelLoop;
 import dev.lattice.loadgen.http.Preloader;
@@ -14,6 +15,7 @@ import dev.lattice.loadgen.measure.RoundTripProbe;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.report.GeneratorResult;
 import dev.lattice.loadgen.typing.ContractText;
+import dev.lattice.loadgen.typing.StructuredContract;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.RunPlan.DocumentShare;
@@ -27,8 +29,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -60,6 +65,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final Measurements measurements = new Measurements();
     private final List<GeneratorLoop> loops = new ArrayList<>();
     private final ClientPopulation population;
+    private final Queue<CommentWriter> commentWriters = new ConcurrentLinkedQueue<>();
 
     /**
      * @param threadCount of event loops for typists and their readers; null for 8, or more for large rooms, but at most one
@@ -147,6 +153,7 @@ public final class LoadGenerator implements AutoCloseable {
         var roundTrips = new FutureTask<>(
                 () -> RoundTripProbe.measureRoundTrips(target.listAddresses(), clock, workload.computeStopSecond()));
         new Thread(roundTrips, "round-trip-probe").start();
+        List<Future<Integer>> replyCounts = commentWriters.stream().map(writer -> startReplies(writer, clock)).toList();
         var progressLine = new ProgressLine(workload, measurements);
 
         observeSeconds(clock, 1, workload.warmupSeconds(), progressLine);
@@ -166,8 +173,11 @@ public final class LoadGenerator implements AutoCloseable {
         collectMeasurements();
         try {
             measurements.getTimeline(Measurements.BARE_ROUND_TRIP).addAll(roundTrips.get());
+            for (Future<Integer> replyCount : replyCounts) {
+                progress.accept("Wrote " + replyCount.get() + " replies to comments");
+            }
         } catch (ExecutionException exception) {
-            throw new IllegalStateException("The round trip probe failed", exception);
+            throw new IllegalStateException("The round trip probe or a reply to a comment failed", exception);
         }
         List<DocumentDigest> sharedDocuments = new RunVerifier(api, plan, violations, measurements)
                 .verifyDocuments(histories, population.getActiveDocuments(), progress);
@@ -192,9 +202,21 @@ public final class LoadGenerator implements AutoCloseable {
 
     private void createDocument(DocumentShare share) {
         DocumentGroup group = share.group();
-        api.createDocument(
-                share.documentId(),
-                ContractText.drawLength(share.documentId(), group.characters(), group.characterSigma()));
+        String documentId = share.documentId();
+        int length = ContractText.drawLength(documentId, group.characters(), group.characterSigma());
+        boolean isCreated = group.structured()
+                ? api.createDocument(documentId, StructuredContract.generateContent(documentId, length))
+                : api.createDocument(documentId, length);
+        // Of the generators that share a document, only its creator comments.
+        if (isCreated && group.comments() > 0) {
+            commentWriters.add(new CommentWriter(api, documentId, group.comments()));
+        }
+    }
+
+    private Future<Integer> startReplies(CommentWriter writer, RunClock clock) {
+        var replyCount = new FutureTask<>(() -> writer.writeReplies(clock, workload.computeStopSecond()));
+        new Thread(replyCount, "comment-writer").start();
+        return replyCount;
     }
 
     private void observeSeconds(RunClock clock, int firstSecond, int lastSecond, ProgressLine progressLine)

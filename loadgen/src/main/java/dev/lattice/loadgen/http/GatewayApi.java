@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lattice.loadgen.BenchJson;
 import dev.lattice.loadgen.check.DocumentReader;
 import dev.lattice.loadgen.typing.ContractText;
+import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -73,8 +74,17 @@ public final class GatewayApi implements DocumentReader {
     public boolean createDocument(String documentId, int characters) {
         var json = new ByteWriter(64 + characters * 3 / 2).writeRaw("{\"content\":".getBytes(StandardCharsets.UTF_8));
         ContractText.writeContentJson(json, documentId, characters).writeByte('}');
-        HttpResponse<byte[]> response = sendRequest(
-                "PUT", documentId, BodyPublishers.ofByteArray(json.getBuffer(), 0, json.size()), RETRY_TIMEOUT);
+        return putDocument(documentId, BodyPublishers.ofByteArray(json.getBuffer(), 0, json.size()));
+    }
+
+    /** Returns false if the ID already exists. */
+    public boolean createDocument(String documentId, Delta content) {
+        JsonNode body = BenchJson.MAPPER.createObjectNode().set("content", DeltaJson.toJson(content));
+        return putDocument(documentId, BodyPublishers.ofString(body.toString()));
+    }
+
+    private boolean putDocument(String documentId, BodyPublisher body) {
+        HttpResponse<byte[]> response = sendRequest("PUT", documentId, body, RETRY_TIMEOUT);
         if (response.statusCode() == 409) {
             return false;
         }
@@ -83,8 +93,8 @@ public final class GatewayApi implements DocumentReader {
     }
 
     /** Sends a request that must succeed, and is safe to repeat. {@code path} follows {@code /v1/documents/}. */
-    public void sendChange(String method, String path, String body) {
-        parseResponse(sendRequest(method, path, BodyPublishers.ofString(body), RETRY_TIMEOUT));
+    public JsonNode sendChange(String method, String path, String body) {
+        return parseResponse(sendRequest(method, path, BodyPublishers.ofString(body), RETRY_TIMEOUT));
     }
 
     @Override

@@ -40,6 +40,12 @@ public final class TypingModel {
     private int previousCaret;
     private boolean followsNextRemoteInsert;
 
+    /** The attributes of a new line at {@code caret} and at {@code previousCaret}. In a table they name the cell. */
+    private Attributes lineAttributes = CLAUSE;
+
+    private Attributes previousLineAttributes = CLAUSE;
+    private final boolean hasTables;
+
     /** Null unless the typist suggests. Each jump starts another suggestion. */
     private @Nullable SuggestionTracker suggestion;
 
@@ -50,9 +56,14 @@ public final class TypingModel {
     public TypingModel(RandomGenerator random, Delta content, @Nullable SharedClauses sharedClauses) {
         this.sharedClauses = sharedClauses;
         String text = content.getInsertedText();
+        hasTables = content.getComponents().stream().anyMatch(component -> findCell(component) != null);
         if (sharedClauses == null) {
             previousCaret = drawPosition(random, text);
             moveCaret(drawPosition(random, text));
+            if (hasTables) {
+                previousLineAttributes = createLineAttributes(findComponent(content, text.indexOf('\n', previousCaret)));
+                lineAttributes = createLineAttributes(findComponent(content, text.indexOf('\n', caret)));
+            }
         } else {
             sharedClauses.loadText(text);
             jump(random.nextDouble());
@@ -62,10 +73,11 @@ public final class TypingModel {
     /** @param delta as transformed for this typist's copy */
     public void handleRemoteEdit(Delta delta) {
         followEdit(delta);
-        if (followsNextRemoteInsert && delta.getComponentCount() == 2 && delta.getLengthChange() > 0) {
+        if (followsNextRemoteInsert && isFollowableInsert(delta)) {
             // Typing where someone else does makes concurrent inserts collide, which distant carets never would.
             followsNextRemoteInsert = false;
             moveCaret(delta.getComponent(0).isRetain() ? delta.getComponent(0).length() : 0);
+            lineAttributes = createLineAttributes(delta.getComponent(1));
             return;
         }
         runStart = delta.transformPosition(runStart, false);
@@ -98,6 +110,30 @@ public final class TypingModel {
         return edit;
     }
 
+    /** In a document with tables, only the insert of a newline shows whether its index is in a cell. */
+    private boolean isFollowableInsert(Delta delta) {
+        return delta.getComponentCount() == 2
+                && delta.getLengthChange() > 0
+                && (!hasTables || delta.getInsertedText().equals("\n"));
+    }
+
+    private static Component findComponent(Delta content, int index) {
+        int componentIndex = 0;
+        for (int endIndex = content.getComponent(0).length(); endIndex <= index; ) {
+            endIndex += content.getComponent(++componentIndex).length();
+        }
+        return content.getComponent(componentIndex);
+    }
+
+    private static @Nullable Object findCell(Component component) {
+        return component.attributes().getValue("cell");
+    }
+
+    private static Attributes createLineAttributes(Component newline) {
+        Object cell = findCell(newline);
+        return cell == null ? CLAUSE : Attributes.of("cell", cell);
+    }
+
     private void followEdit(Delta delta) {
         if (sharedClauses == null) {
             previousCaret = delta.transformPosition(previousCaret, true);
@@ -114,6 +150,9 @@ public final class TypingModel {
         int nextCaret = previousCaret;
         previousCaret = caret;
         moveCaret(nextCaret);
+        Attributes nextLineAttributes = previousLineAttributes;
+        previousLineAttributes = lineAttributes;
+        lineAttributes = nextLineAttributes;
         followsNextRemoteInsert = position < FOLLOWING_JUMP_SHARE;
     }
 
@@ -143,7 +182,7 @@ public final class TypingModel {
         String text = keystroke.text();
         boolean isLine = keystroke.action() == Action.LINE;
         var edit =
-                new TypedEdit(Delta.insertAt(caret, text, isLine ? CLAUSE.withAll(insertionMark) : insertionMark), "");
+                new TypedEdit(Delta.insertAt(caret, text, isLine ? lineAttributes.withAll(insertionMark) : insertionMark), "");
         caret += text.length();
         if (isLine || keystroke.action() == Action.MARKER || run.length() + text.length() > MAX_RUN_LENGTH) {
             moveCaret(caret);

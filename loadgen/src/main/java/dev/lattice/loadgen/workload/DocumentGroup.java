@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param pasteShare the share of keystrokes that paste
  * @param pasteCharacters the longest paste
  * @param sharedCharacters if positive, all typing is in clauses of this length, whose words anybody deletes and formats
- * @param suggests whether the typists of the Java client have the role suggester
+ * @param suggests whether the typists of the Java client and the browser have the role suggester
+ * @param structured whether the documents have tables and cross-references
+ * @param comments threads of comments per document, which get two replies a second in all
  * @param gateways indexes of the gateways that the clients use, starting with the first; empty for all, at random
  * @param overloadStartSecond with {@code overloadEndSecond}, the only part of the measured period in which this group
  *     types, which the report declares as overload
@@ -42,6 +44,8 @@ public record DocumentGroup(
         int pasteCharacters,
         int sharedCharacters,
         boolean suggests,
+        boolean structured,
+        int comments,
         List<Integer> gateways,
         int overloadStartSecond,
         int overloadEndSecond,
@@ -86,7 +90,9 @@ public record DocumentGroup(
         Ranges.require("agents", agents, 0, typists);
         Ranges.require("pasteShare", pasteShare, 0, 0.5);
         Ranges.require("pasteCharacters", pasteCharacters, 1, 2e6);
-        Ranges.require("sharedCharacters", sharedCharacters, 0, characterSigma > 0 || suggests ? 0 : characters / 2);
+        boolean mayShareClauses = characterSigma == 0 && !suggests && !structured;
+        Ranges.require("sharedCharacters", sharedCharacters, 0, mayShareClauses ? characters / 2 : 0);
+        Ranges.require("comments", comments, 0, 5000);
         Ranges.require("overloadStartSecond", overloadStartSecond, 0, overloadEndSecond);
     }
 

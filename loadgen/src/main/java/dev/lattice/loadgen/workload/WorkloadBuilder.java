@@ -24,6 +24,8 @@ public final class WorkloadBuilder {
     public static final List<String> BUILT_IN_NAMES = List.of(
             "hot-room",
             "hot-room-suggesting",
+            "hot-room-negotiating",
+            "hot-room-structured",
             "closing-call",
             "closing-call-short",
             "audience",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.loadgen.BenchJson;
 import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaJson;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,57 @@ class TypingTest {
                             .getLength())
                     .isEqualTo(characters);
         }
+    }
+
+    @Test
+    void generatesTablesAndReferencesWithTargets() {
+        Delta content = StructuredContract.generateContent("document", 300_000);
+        List<String> references = listValues(content, "ref");
+
+        assertThat(Document.fromContent(content).getLength()).isBetween(300_000, 302_000);
+        assertThat(listValues(content, "cell")).doesNotHaveDuplicates().hasSizeBetween(28 * 18, 32 * 18);
+        assertThat(references)
+                .hasSizeBetween(380, 440)
+                .allMatch(id -> listValues(content, "bookmark:" + id).size() == 1);
+    }
+
+    @Test
+    void keepsNewLinesInTheirCells() {
+        var random = new SplittableRandom(1);
+        Delta content = StructuredContract.generateContent("document", 3000);
+        var typists = new ArrayList<TypingModel>();
+        while (typists.size() < 30) {
+            typists.add(new TypingModel(random, content, null));
+        }
+        for (int keyIndex = 0; keyIndex < 2000; keyIndex++) {
+            TypingModel typist = typists.get(random.nextInt(typists.size()));
+            boolean isLine = random.nextInt(4) == 0;
+            Delta edit = typist.typeKey(new Keystroke(
+                            0,
+                            isLine ? Keystroke.Action.LINE : Keystroke.Action.INSERT,
+                            isLine ? "\n" : "a",
+                            "bold",
+                            random.nextInt(4) == 0,
+                            random.nextDouble()))
+                    .delta();
+            content = content.compose(edit);
+            typists.stream().filter(other -> !other.equals(typist)).forEach(other -> other.handleRemoteEdit(edit));
+        }
+
+        List<Boolean> areInCells = content.getComponents().stream()
+                .filter(component -> component.text().contains("\n"))
+                .map(component -> component.attributes().hasValue("cell"))
+                .toList();
+        assertThat(listValues(content, "cell")).hasSizeGreaterThan(18).isSorted();
+        assertThat(areInCells.subList(areInCells.indexOf(true), areInCells.lastIndexOf(true)))
+                .containsOnly(true);
+    }
+
+    private static List<String> listValues(Delta content, String key) {
+        return content.getComponents().stream()
+                .filter(component -> component.attributes().hasValue(key))
+                .map(component -> String.valueOf(component.attributes().getValue(key)))
+                .toList();
     }
 
     @Test
