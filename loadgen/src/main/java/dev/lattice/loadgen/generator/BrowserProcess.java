@@ -31,7 +31,9 @@ final class BrowserProcess extends ClientProcess {
                 "editorUser",
                 editorUser,
                 "editorToken",
-                group.suggests() ? loop.issueSuggesterToken(editorUser, documentId) : loop.issueToken(editorUser, documentId),
+                group.suggests()
+                        ? loop.issueSuggesterToken(editorUser, documentId)
+                        : loop.issueToken(editorUser, documentId),
                 "probeToken",
                 loop.issueToken("probe-" + loop.plan.runId(), documentId),
                 "stopSecond",

@@ -153,7 +153,9 @@ public final class LoadGenerator implements AutoCloseable {
         var roundTrips = new FutureTask<>(
                 () -> RoundTripProbe.measureRoundTrips(target.listAddresses(), clock, workload.computeStopSecond()));
         new Thread(roundTrips, "round-trip-probe").start();
-        List<Future<Integer>> replyCounts = commentWriters.stream().map(writer -> startReplies(writer, clock)).toList();
+        List<Future<Integer>> replyCounts = commentWriters.stream()
+                .map(writer -> startReplies(writer, clock))
+                .toList();
         var progressLine = new ProgressLine(workload, measurements);
 
         observeSeconds(clock, 1, workload.warmupSeconds(), progressLine);

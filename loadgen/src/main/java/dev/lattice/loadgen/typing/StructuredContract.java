@@ -55,7 +55,8 @@ public final class StructuredContract {
         for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
             for (int columnIndex = 0; columnIndex < COLUMN_COUNT; columnIndex++) {
                 String path = tableId + "/r" + rowIndex + "/c" + columnIndex;
-                length += appendText(content, ContractText.drawPassage(random, random.nextInt(10, 70)), Attributes.NONE);
+                length +=
+                        appendText(content, ContractText.drawPassage(random, random.nextInt(10, 70)), Attributes.NONE);
                 length += appendText(content, "\n", Attributes.of("cell", path));
             }
         }

@@ -61,7 +61,8 @@ public final class TypingModel {
             previousCaret = drawPosition(random, text);
             moveCaret(drawPosition(random, text));
             if (hasTables) {
-                previousLineAttributes = createLineAttributes(findComponent(content, text.indexOf('\n', previousCaret)));
+                previousLineAttributes =
+                        createLineAttributes(findComponent(content, text.indexOf('\n', previousCaret)));
                 lineAttributes = createLineAttributes(findComponent(content, text.indexOf('\n', caret)));
             }
         } else {
@@ -163,7 +164,7 @@ public final class TypingModel {
             boolean marksText = suggestion != null && keystroke.position() < MARKING_BACKSPACE_SHARE;
             return Optional.of(marksText ? markLastCodePoint() : deleteLastCodePoint());
         } else if (action == Action.FORMAT_RUN && !run.isEmpty()) {
-            return Optional.of(formatText(runStart, run.length(), keystroke.format()));
+            return Optional.of(formatRun(Attributes.of(keystroke.format(), true)));
         } else if (sharedClauses != null
                 && (action == Action.FORMAT_WORD || (action == Action.DELETE_WORD && sharedClauses.hasGrown()))) {
             return sharedClauses.findWord(keystroke.position()).map(word -> changeWord(word, keystroke));
@@ -175,14 +176,24 @@ public final class TypingModel {
         moveCaret(word.startIndex());
         return keystroke.action() == Action.DELETE_WORD
                 ? deleteAtCaret(word.text())
-                : formatText(caret, word.text().stripTrailing().length(), keystroke.format());
+                : formatText(caret, word.text().stripTrailing().length(), Attributes.of(keystroke.format(), true));
+    }
+
+    private TypedEdit formatRun(Attributes format) {
+        if (suggestion == null) {
+            return formatText(runStart, run.length(), format);
+        }
+        TypedEdit edit = formatText(runStart, run.length(), suggestion.trackFormat(insertionMark, format));
+        // The tracker needs the attributes of a run, so the next one starts with only insertionMark again.
+        moveCaret(caret);
+        return edit;
     }
 
     private TypedEdit insertText(Keystroke keystroke) {
         String text = keystroke.text();
         boolean isLine = keystroke.action() == Action.LINE;
-        var edit =
-                new TypedEdit(Delta.insertAt(caret, text, isLine ? lineAttributes.withAll(insertionMark) : insertionMark), "");
+        var edit = new TypedEdit(
+                Delta.insertAt(caret, text, isLine ? lineAttributes.withAll(insertionMark) : insertionMark), "");
         caret += text.length();
         if (isLine || keystroke.action() == Action.MARKER || run.length() + text.length() > MAX_RUN_LENGTH) {
             moveCaret(caret);
@@ -214,13 +225,9 @@ public final class TypingModel {
         return new TypedEdit(Delta.deleteAt(caret, deletedText.length()), deletedText);
     }
 
-    private static TypedEdit formatText(int startIndex, int length, String format) {
+    private static TypedEdit formatText(int startIndex, int length, Attributes format) {
         return new TypedEdit(
-                Delta.builder()
-                        .retain(startIndex)
-                        .retain(length, Attributes.of(format, true))
-                        .build(),
-                "");
+                Delta.builder().retain(startIndex).retain(length, format).build(), "");
     }
 
     private static int drawPosition(RandomGenerator random, String text) {

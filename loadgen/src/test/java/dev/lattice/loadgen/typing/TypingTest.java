@@ -6,6 +6,7 @@ import dev.lattice.loadgen.BenchJson;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.ot.SuggesterRules;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
@@ -106,6 +107,30 @@ class TypingTest {
         assertThat(listValues(content, "cell")).hasSizeGreaterThan(18).isSorted();
         assertThat(areInCells.subList(areInCells.indexOf(true), areInCells.lastIndexOf(true)))
                 .containsOnly(true);
+    }
+
+    @Test
+    void makesOnlyEditsThatASuggesterMay() {
+        var random = new SplittableRandom(1);
+        Delta content = StructuredContract.generateContent("document", 3000);
+        var typist = new TypingModel(random, content, null);
+        typist.suggestAs("ann");
+        for (int keyIndex = 0; keyIndex < 2000; keyIndex++) {
+            Keystroke.Action action = Keystroke.Action.values()[random.nextInt(Keystroke.Action.values().length)];
+            Delta edit = typist.typeKey(new Keystroke(
+                            0,
+                            action,
+                            action == Keystroke.Action.LINE ? "\n" : "a",
+                            random.nextBoolean() ? "bold" : "italic",
+                            random.nextInt(20) == 0,
+                            random.nextDouble()))
+                    .delta();
+
+            SuggesterRules.validateEdit(edit, Document.fromContent(content), "ann");
+            content = content.compose(edit);
+        }
+
+        assertThat(listValues(content, "italic")).isNotEmpty();
     }
 
     private static List<String> listValues(Delta content, String key) {
