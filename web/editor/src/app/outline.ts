@@ -2,6 +2,7 @@ import { OBJECT_CHARACTER } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
 import { ChildGroups } from "../binding/child-groups.js";
+import { locateInLine } from "../binding/line-search.js";
 import { findLineElement } from "../binding/line-view-plugin.js";
 import { findHeadingType, getLineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { getTextDirection } from "../binding/text-direction.js";
@@ -36,11 +37,6 @@ function collectEntries(doc: Node): OutlineEntry[] {
   return entries;
 }
 
-/** Returns the start of the line that contains `position`. */
-function getLineStart(doc: Node, position: number): number {
-  return TextSelection.near(doc.resolve(position)).$from.start();
-}
-
 /** Returns a test for a pointer that is down on `element`. Firefox sets no `:active` after a cancelled `mousedown`. */
 function watchPointerPress(element: HTMLElement): () => boolean {
   let isPressed = false;
@@ -61,7 +57,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
 
   const moveToLine = (button: HTMLElement) => {
     const { doc, tr } = view.state;
-    const selection = TextSelection.create(doc, getLineStart(doc, positionsByButton.get(button)!));
+    const selection = TextSelection.create(doc, locateInLine(doc, positionsByButton.get(button)!).start);
     view.dispatch(tr.setSelection(selection));
     view.focus();
     findLineElement(view, selection.head).scrollIntoView();
@@ -78,7 +74,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
     }
     const { doc } = view.state;
     const oldButtons = new Map(
-      [...positionsByButton].map(([button, position]) => [getLineStart(doc, position), button]),
+      [...positionsByButton].map(([button, position]) => [locateInLine(doc, position).start, button]),
     );
     positionsByButton.clear();
     for (const { position, clauseNumber, title } of collectEntries(doc)) {

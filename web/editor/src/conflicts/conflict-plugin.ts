@@ -3,6 +3,7 @@ import type { Node } from "prosemirror-model";
 import { type EditorState, Plugin, type PluginView, type Transaction } from "prosemirror-state";
 import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { locateInLine } from "../binding/line-search.js";
 import { CATCHES_UP } from "../binding/remote-transaction.js";
 import { findScreenIndex } from "../binding/screen-positions.js";
 import { findUserName } from "./user-names.js";
@@ -162,7 +163,9 @@ class ConflictHighlighter implements PluginView {
 /** A passage that is empty, or has only newlines, is shown by the words on both sides of it. */
 function convertRange(doc: Node, start: number, end: number): [from: number, to: number] {
   const [from, to] = [convertIndexToPosition(doc, start), convertIndexToPosition(doc, end)];
-  if (doc.textBetween(from, to) !== "") return expandToGraphemes(doc, from, to);
+  const { line, offset } = locateInLine(doc, from);
+  const startsWithText = from < to && offset < line.content.size;
+  if (startsWithText || doc.textBetween(from, to) !== "") return expandToGraphemes(doc, from, to);
   const [{ nodeBefore }, { nodeAfter }] = [doc.resolve(from), doc.resolve(to)];
   const before = /\S*\s?$/u.exec(nodeBefore?.text?.slice(-20) ?? "")![0];
   const after = /^\s?\S*/u.exec(nodeAfter?.text?.slice(0, 20) ?? "")![0];
@@ -172,9 +175,11 @@ function convertRange(doc: Node, start: number, end: number): [from: number, to:
 /** The browser moves the caret to the end of any element, where an edit would then split a character. */
 export function expandToGraphemes(doc: Node, from: number, to: number): [from: number, to: number] {
   const findBoundaries = (position: number): [before: number, after: number] => {
-    const { textOffset } = doc.resolve(position);
+    const { line, offset } = locateInLine(doc, position);
+    const { node, offset: nodeOffset } = line.childAfter(offset);
+    const textOffset = offset - nodeOffset;
     if (textOffset === 0) return [position, position];
-    const text = doc.nodeAt(position)!.text!;
+    const text = node!.text!;
     // The segmenter is slow, and no two characters below the combining marks form one grapheme.
     if (text.charCodeAt(textOffset - 1) < 0x300 && text.charCodeAt(textOffset) < 0x300) return [position, position];
     const { index, segment } = graphemeSegmenter.segment(text).containing(textOffset)!;
