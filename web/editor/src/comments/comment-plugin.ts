@@ -1,7 +1,8 @@
 import type { CommentThread, LatticeDocument } from "@lattice-docs/client";
 import { type EditorState, Plugin, PluginKey } from "prosemirror-state";
-import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
+import { type Decoration, DecorationSet, type EditorView } from "prosemirror-view";
 
+import { decorateLines } from "../binding/highlights.js";
 import { findScreenPosition } from "../binding/screen-positions.js";
 import { expandToGraphemes } from "../conflicts/conflict-plugin.js";
 
@@ -14,7 +15,7 @@ export interface ScreenRange {
 }
 
 interface CommentState {
-  /** The spec of each thread's decoration has its `threadId`. */
+  /** The spec of each of a thread's decorations has its `threadId`. */
   readonly decorations: DecorationSet;
   /** The text of the comment that the user is writing. */
   readonly draft: ScreenRange | null;
@@ -87,11 +88,17 @@ export function getDraftRange(state: EditorState): ScreenRange | null {
 /** Returns the thread with the shortest highlight at the caret. */
 export function findThreadAtCaret(state: EditorState): string | null {
   const { head } = state.selection;
-  const [shortest] = commentKey
-    .getState(state)!
-    .decorations.find(head, head, ({ threadId }: DecorationSpec) => threadId !== undefined)
-    .sort((left, right) => left.to - left.from - (right.to - right.from));
-  return (shortest?.spec as DecorationSpec | undefined)?.threadId ?? null;
+  const { decorations } = commentKey.getState(state)!;
+  const measureThread = (id: string) =>
+    decorations
+      .find(undefined, undefined, ({ threadId }: DecorationSpec) => threadId === id)
+      .reduce((length, { from, to }) => length + to - from, 0);
+  const [shortest] = decorations
+    .find(head, head)
+    .flatMap(({ spec }) => (spec as DecorationSpec).threadId ?? [])
+    .map((id) => ({ id, length: measureThread(id) }))
+    .sort((left, right) => left.length - right.length);
+  return shortest?.id ?? null;
 }
 
 /** Applies `change`, and takes the threads' ranges from the SDK. */
@@ -105,7 +112,9 @@ export function updateHighlights(
   const { state } = view;
   const { draft, activeId, decorations: current } = { ...commentKey.getState(state)!, ...change };
   const createDecoration = (from: number, to: number, spec: DecorationSpec) =>
-    from < to ? [Decoration.inline(...expandToGraphemes(state.doc, from, to), { class: spec.className }, spec)] : [];
+    from < to
+      ? decorateLines(state.doc, ...expandToGraphemes(state.doc, from, to), { class: spec.className }, spec)
+      : [];
   const decorateThread = ({ id, start, end, private: isPrivate }: CommentThread) =>
     createDecoration(findScreenPosition(state, start), findScreenPosition(state, end), {
       threadId: id,
@@ -131,13 +140,13 @@ export function updateHighlights(
 
 function areEqual(left: readonly Decoration[], right: readonly Decoration[]): boolean {
   const getSpec = (decoration: Decoration) => decoration.spec as DecorationSpec;
-  const rightById = new Map(right.map((decoration) => [getSpec(decoration).threadId, decoration]));
+  const formatKey = (decoration: Decoration) => `${getSpec(decoration).threadId}-${decoration.from}`;
+  const rightByKey = new Map(right.map((decoration) => [formatKey(decoration), decoration]));
   return (
     left.length === right.length &&
     left.every((decoration) => {
-      const { threadId, className } = getSpec(decoration);
-      const other = rightById.get(threadId);
-      return other?.from === decoration.from && other.to === decoration.to && getSpec(other).className === className;
+      const other = rightByKey.get(formatKey(decoration));
+      return other?.to === decoration.to && getSpec(other).className === getSpec(decoration).className;
     })
   );
 }

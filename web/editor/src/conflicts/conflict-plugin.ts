@@ -3,6 +3,7 @@ import type { Node } from "prosemirror-model";
 import { type EditorState, Plugin, type PluginView, type Transaction } from "prosemirror-state";
 import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { decorateLines } from "../binding/highlights.js";
 import { locateInLine } from "../binding/line-search.js";
 import { CATCHES_UP } from "../binding/remote-transaction.js";
 import { findScreenIndex } from "../binding/screen-positions.js";
@@ -105,8 +106,8 @@ class ConflictHighlighter implements PluginView {
     this.#decoratedDoc = doc;
     this.#expectsRendering = false;
     return [
-      ...conflicts.map((conflict) =>
-        Decoration.inline(...this.#convertRange(doc, conflict), { class: "lattice-conflict" }),
+      ...conflicts.flatMap((conflict) =>
+        decorateLines(doc, ...this.#convertRange(doc, conflict), { class: "lattice-conflict" }),
       ),
       ...overlapDecorations,
     ];

@@ -4,12 +4,16 @@ import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
 import { createButton, createElement, throttleCalls } from "../app/dom.js";
 import { convertIndexToPosition, convertPositionToIndex, getDeltaLength } from "../binding/conversion.js";
+import { CATCHES_UP } from "../binding/remote-transaction.js";
 import { UserNames } from "../conflicts/user-names.js";
 import { describeMarkChange } from "../history/format-description.js";
 import { getAuthorColor } from "./mark-rendering.js";
 import { listScreenSuggestions } from "./screen-suggestions.js";
 
 const REFRESH_INTERVAL_MILLIS = 100;
+/** Each refresh lists all suggestions. With more than this many, remote edits cause one only at the slow interval. */
+const MANY_SUGGESTIONS_COUNT = 100;
+const SLOW_REFRESH_INTERVAL_MILLIS = 1000;
 const MAX_QUOTED_LENGTH = 120;
 
 type Decision = "accept" | "reject";
@@ -46,7 +50,13 @@ class SuggestionBar {
       this.#rejectAllButton,
     );
     this.element.append(this.#title, this.#description, actions);
-    context.binding.onUpdate(throttleCalls(() => this.#render(), REFRESH_INTERVAL_MILLIS));
+    const scheduleRender = throttleCalls(() => this.#render(), REFRESH_INTERVAL_MILLIS);
+    const scheduleSlowRender = throttleCalls(() => this.#render(), SLOW_REFRESH_INTERVAL_MILLIS);
+    context.binding.onUpdate((transactions) => {
+      const isRemote = transactions.some((transaction) => transaction.getMeta(CATCHES_UP) !== undefined);
+      if (isRemote && this.#suggestions.length > MANY_SUGGESTIONS_COUNT) scheduleSlowRender();
+      else scheduleRender();
+    });
     this.#render();
   }
 
