@@ -14,19 +14,32 @@ export function watchViewport(view: EditorView, listener: () => void, signal?: A
  * measuring text would lay out lines that `content-visibility` skips.
  */
 export function findVisibleText(view: EditorView): { from: number; to: number } {
-  const { children } = view.dom;
-  const findChildAt = (viewportY: number) => {
-    let low = 0;
-    let high = children.length - 1;
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      if (isAbove(children[middle]!, viewportY)) low = middle + 1;
-      else high = middle;
-    }
-    return children[low]!;
-  };
-  const [first, last] = [findChildAt(0), findChildAt(window.innerHeight)];
+  const [first, last] = [findChildAt(view, 0), findChildAt(view, window.innerHeight)];
   return { from: view.posAtDOM(first, 0), to: view.posAtDOM(last, last.childNodes.length) };
+}
+
+/**
+ * Returns the position at which the first row of text at or below `viewportY` starts. `EditorView.posAtCoords` would lay
+ * out every skipped line whenever the point is not on a line.
+ */
+export function findRowStart(view: EditorView, viewportY: number): number {
+  const child = findChildAt(view, viewportY);
+  const [from, to] = [view.posAtDOM(child, 0), view.posAtDOM(child, child.childNodes.length)];
+  return skipWhile(from, to, (position) => view.coordsAtPos(position).bottom < viewportY);
+}
+
+function findChildAt({ dom: { children } }: EditorView, viewportY: number): Element {
+  return children[skipWhile(0, children.length - 1, (index) => isAbove(children[index]!, viewportY))]!;
+}
+
+/** Returns by binary search the first integer from `low` for which `isSkipped` is false, or else `high`. */
+function skipWhile(low: number, high: number, isSkipped: (value: number) => boolean): number {
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (isSkipped(middle)) low = middle + 1;
+    else high = middle;
+  }
+  return low;
 }
 
 /** Measures `child` only if its group is at `viewportY`, since that lays out a skipped group. */

@@ -10,6 +10,9 @@ import { findScreenIndex } from "../binding/screen-positions.js";
 import { findUserName } from "./user-names.js";
 
 const OVERLAP_DISPLAY_MILLIS = 4000;
+/** A few highlights are corrected in every frame, and many 4 times a second. ProseMirror's mapping moves them meanwhile. */
+const UPDATE_INTERVAL_PER_CONFLICT_MILLIS = 3;
+const MAX_UPDATE_INTERVAL_MILLIS = 250;
 const graphemeSegmenter = new Intl.Segmenter();
 
 /** A decoration of an overlap has the time at which it ends. One of a conflict has none. */
@@ -28,7 +31,7 @@ export function createConflictPlugin(liveDocument: LatticeDocument): Plugin {
       init: () => DecorationSet.empty,
       apply(transaction, decorations) {
         // A transaction of their own would double the cost of a frame, so the highlights join that of the remote edits.
-        if (highlighter !== undefined && transaction.getMeta(CATCHES_UP) === true) {
+        if (highlighter?.isUpdateDue() && transaction.getMeta(CATCHES_UP) === true) {
           return DecorationSet.create(transaction.doc, highlighter.takeDecorations(transaction, decorations));
         }
         const replacement = transaction.getMeta(plugin) as DecorationSet | undefined;
@@ -53,6 +56,7 @@ class ConflictHighlighter implements PluginView {
   #decoratedDoc: Node | null = null;
   /** Whether the binding is about to render a remote edit. */
   #expectsRendering = false;
+  #nextUpdateMillis = 0;
   #frameRequestId: number | null = null;
   #expiryTimerId: number | undefined;
 
@@ -90,6 +94,10 @@ class ConflictHighlighter implements PluginView {
     this.#cancelUpdate();
   }
 
+  isUpdateDue(): boolean {
+    return performance.now() >= this.#nextUpdateMillis;
+  }
+
   /** Returns the decorations after `transaction`, and cancels the scheduled update. `previous` precedes `transaction`. */
   takeDecorations({ before, doc, mapping }: Transaction, previous: DecorationSet): Decoration[] {
     const conflicts = this.#liveDocument.getConflicts();
@@ -103,6 +111,8 @@ class ConflictHighlighter implements PluginView {
     this.#cancelUpdate();
     this.#overlap = null;
     this.#hasConflicts = conflicts.length > 0;
+    this.#nextUpdateMillis =
+      performance.now() + Math.min(conflicts.length * UPDATE_INTERVAL_PER_CONFLICT_MILLIS, MAX_UPDATE_INTERVAL_MILLIS);
     this.#decoratedDoc = doc;
     this.#expectsRendering = false;
     return [
@@ -128,7 +138,7 @@ class ConflictHighlighter implements PluginView {
     this.#frameRequestId ??= requestAnimationFrame(() => {
       this.#frameRequestId = null;
       // Redrawing a line can end a composition in it.
-      if (this.#view.composing || this.#expectsRendering) this.#scheduleUpdate();
+      if (this.#view.composing || this.#expectsRendering || !this.isUpdateDue()) this.#scheduleUpdate();
       else this.#updateDecorations();
       // An edit that changes nothing on screen has no transaction.
       this.#expectsRendering = false;
