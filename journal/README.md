@@ -123,6 +123,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [paste-comparison](paste-comparison.md) | Comparing a paste with the clipboard's plain text, and clause numbers before and after it |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 | [editor-closing-call](editor-closing-call.md) | Frames in a closing call: why remote keys waited, groups of lines as slots, and what marks cost the SDK and the owner |
+| [editor-room-latency](editor-room-latency.md) | Keystroke to paint with tables, suggestions and comments, and in a closing call of 10 minutes |
 | [editor-structure](editor-structure.md) | Tables as marks on flat lines, references, search, and what they cost per frame |
 | [sdk-entry-cost](sdk-entry-cost.md) | A constant cost per entry in a closing call: undo as spans, and watched words |
 

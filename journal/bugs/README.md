@@ -42,6 +42,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [backup-waits-for-lost-replica](backup-waits-for-lost-replica.md) | no backup completed with an unreadable document and a lost sequencer |
 | [bad-block-hides-earlier-documents](bad-block-hides-earlier-documents.md) | one bad block on every replica hid intact documents from a backup and a salvage |
 | [bad-blocks-exhaust-retry-timeout](bad-blocks-exhaust-retry-timeout.md) | a backup gave up on a shard with many bad blocks |
+| [benchmark-suggesters-refused](benchmark-suggesters-refused.md) | the typists of `hot-room-suggesting` got `forbidden` within seconds |
 | [caret-after-undo-of-enter](caret-after-undo-of-enter.md) | an undo of Enter at a line's start left the caret on the previous line |
 | [carets-while-mouse-is-held](carets-while-mouse-is-held.md) | remote carets and highlights were drawn at wrong text during a mouse selection |
 | [catch-up-hardly-gains](catch-up-hardly-gains.md) | On slow links and disks, a new replica of a busy shard took 28 s to catch up |
@@ -344,6 +345,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [salvage-loses-tombstone](salvage-loses-tombstone.md) | a salvage lost the tombstone of a document that had a bad block |
 | [salvage-needs-more-space](salvage-needs-more-space.md) | a damaged sequencer did not start with the documented free space |
 | [salvage-skips-readable-documents](salvage-skips-readable-documents.md) | four bad blocks cost 17 documents |
+| [scroll-anchor-lays-out-every-line](scroll-anchor-lays-out-every-line.md) | a scrolled editor stalled for up to a second in a busy room |
 | [second-undo-after-redo-unmarked](second-undo-after-redo-unmarked.md) | after one user's undo and redo of a shared deletion, the other's undo is unmarked |
 | [select-all-is-quadratic](select-all-is-quadratic.md) | Select All blocks the tab of a long contract |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |

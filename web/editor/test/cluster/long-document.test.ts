@@ -205,3 +205,34 @@ test.skipIf(getBrowserName() === "firefox")(
     await scenario.expectConvergence(editor, `x${TEXT}`);
   },
 );
+
+test("a remote edit measures no distant line at any scroll position, and moves no visible text", async ({
+  scenario,
+}) => {
+  const { editor, remote } = await scenario.start(TEXT);
+  const firstLine = editor.page.locator(".lattice-document > :first-child");
+  const visibleLine = editor.page.locator(".lattice-document > *", { hasText: "line 0015" });
+  const measurement = await editor.page.evaluateHandle(() => {
+    const state = { distantLineCount: 0 };
+    // eslint-disable-next-line @typescript-eslint/unbound-method
+    const { getClientRects } = Element.prototype;
+    Element.prototype.getClientRects = function () {
+      if (this.textContent === "line 0200") state.distantLineCount++;
+      return getClientRects.call(this);
+    };
+    return state;
+  });
+
+  // A line is about 31 pixels high, so the top of the viewport passes its text, its padding and its edge.
+  for (let stepIndex = 0; stepIndex < 40; stepIndex++) {
+    await editor.page.getByRole("main").evaluate((scroller, top) => (scroller.scrollTop = top), 200 + stepIndex);
+    await remote.submit(new Delta().insert("x"));
+    await expect.poll(() => firstLine.textContent(), POLL_OPTIONS).toBe("x".repeat(stepIndex + 1) + LINES[0]!);
+  }
+  const previousTop = (await visibleLine.boundingBox())!.y;
+  await remote.submit(new Delta().insert("above\n"));
+  await expect.poll(() => firstLine.textContent(), POLL_OPTIONS).toBe("above");
+
+  expect(Math.abs((await visibleLine.boundingBox())!.y - previousTop)).toBeLessThan(2);
+  expect(await measurement.evaluate(({ distantLineCount }) => distantLineCount)).toBe(0);
+});
