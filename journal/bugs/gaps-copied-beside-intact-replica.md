@@ -15,6 +15,8 @@ In the first seed, a restarted replica also had every committed entry, followed 
 
 **Tests.** `CopyGapsTest.memberCopiesNoGapWhileIntactMemberIsCutOffFromOwner` and `restartedReplicaWithReplacedSuffixNeedsNoCopyFromDamagedOwner`, which fail without the fix. Both seeds pass with only this change.
 
+**Level 4.** The first fix removed the receiver's check, although a source of 0.4.0 has none, which a model reader noticed. Below level 5 the receiver now checks too (`memberReliesOnSourceToWithholdGapsOnlyFromLevel5`). That test has no node of 0.4.0.
+
 **Not chosen.** Retaining entries while a replica is damaged: the damage can be found after they have expired. Copying from the intact replica: if that is outdated, the receiver is no longer empty, and never accepts the gaps that it then needs.
 
 **Limit.** A reply has only the checksums of the replica's last epoch. If its replaced entries are of a later epoch than the owner's applied position, it still counts as outdated.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
@@ -17,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -96,6 +99,22 @@ class CopyGapsTest {
         assertThat(getStore(2).hasLostKeys(START_KEY, END_KEY)).isFalse();
         cluster.getNetwork().healPartitions();
         cluster.assertReplicasConverge();
+    }
+
+    /** At level 4 the source may be of release 0.4.0, which sends its gaps whether or not the third replica is intact. */
+    @ParameterizedTest
+    @CsvSource({"4, false", "5, true"})
+    void memberReliesOnSourceToWithholdGapsOnlyFromLevel5(int featureLevel, boolean copiesGap) {
+        damageReplicas(0, 1, 2);
+        nodes.get(2).eraseDisk();
+        cluster.getCoordinator()
+                .putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, featureLevel));
+        cluster.partitionNodes(nodes.get(1), nodes.get(2));
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(getStore(2).hasLostKeys(START_KEY, END_KEY)).isEqualTo(copiesGap);
     }
 
     /** Node 0 has the damaged key in its log only, followed by an entry that node 1 has replaced. Node 2 is outdated. */

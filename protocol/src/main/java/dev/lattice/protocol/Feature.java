@@ -26,6 +26,8 @@ public enum Feature {
     CATALOG(5),
     /** An owner lets other sequencers witness the commits that a replica lacks. */
     DELEGATED_WITNESSES(5),
+    /** The source of a shard copy decides whether its gaps may be copied, so an empty receiver always accepts them. */
+    SOURCE_GAP_CHECKS(5),
     /** An edit carries a declaration, which is logged with it, and the owner stores disputes instead of marks. */
     DECLARATIONS(5),
     /** The requests and the log records of comments. */

@@ -24,6 +24,7 @@ import dev.lattice.log.transport.PeerNetwork;
 import dev.lattice.log.witness.Delegation;
 import dev.lattice.log.witness.RollbackDetector;
 import dev.lattice.log.witness.Witness;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ReplicaLog;
 import dev.lattice.protocol.cluster.ReplicationStatus;
@@ -79,7 +80,7 @@ public final class ShardHost {
                 storage,
                 directory,
                 network,
-                new Transfers(context, storage, network, this::getRecoveryEpoch),
+                new Transfers(context, storage, network, this::getRecoveryEpoch, this::mayAcceptGaps),
                 new LeaseTable(context, directory, network, shardCount),
                 new NodeHealth(context, storage),
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
@@ -357,6 +358,14 @@ public final class ShardHost {
                 .allMatch(nodeId -> nodeId.equals(receiverId)
                         || repairs.isSourceDamaged(shard, nodeId)
                         || shards.get(shard).isFollowerOutdated(nodeId));
+    }
+
+    /** A source of release 0.4.0 does not check {@link #mayCopyGaps}, so a replica beside one requires all others to be reachable. */
+    private boolean mayAcceptGaps(int shard) {
+        List<String> replicas = services.directory().getRecord(shard).replicas();
+        return context.environment().getClusterLevel().isEnabled(Feature.SOURCE_GAP_CHECKS)
+                || !replicas.contains(context.getNodeId())
+                || services.listPeers(replicas).stream().allMatch(Peer::isReachable);
     }
 
     private boolean isObsolete(Delegation delegation) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Replaces a replica's stored state with a peer's snapshot, one chunk at a time. A damaged replica first reads the
  * whole snapshot without storing it, because its own state may be needed if the peer is damaged too. For the same
@@ -27,6 +28,7 @@ final class ShardCopy extends Transfer {
     private final NodeStorage storage;
     private final TransferClient client;
     private final CopyThrottle throttle;
+    private final IntPredicate mayAcceptGaps;
     private final String defaultSourceId;
     private long checkedSnapshotId;
     private int batchCount = 1;
@@ -36,6 +38,7 @@ final class ShardCopy extends Transfer {
             NodeStorage storage,
             TransferClient client,
             CopyThrottle throttle,
+            IntPredicate mayAcceptGaps,
             Replica replica,
             String defaultSourceId,
             Consumer<TransferOutcome> onFinished) {
@@ -44,6 +47,7 @@ final class ShardCopy extends Transfer {
         this.storage = storage;
         this.client = client;
         this.throttle = throttle;
+        this.mayAcceptGaps = mayAcceptGaps;
         this.defaultSourceId = defaultSourceId;
     }
 
@@ -60,7 +64,7 @@ final class ShardCopy extends Transfer {
     }
 
     private void requestChunk(CopyCursor cursor) {
-        boolean acceptsGaps = replica.getTail().getLastIndex() == 0;
+        boolean acceptsGaps = replica.getTail().getLastIndex() == 0 && mayAcceptGaps.test(replica.getShard());
         var request = new TransferRequest.ReadChunk(
                 replica.getShard(), cursor.snapshotId(), cursor.nextKey(), acceptsGaps, batchCount);
         throttle.runWhenAllowed(guardTask(() -> {

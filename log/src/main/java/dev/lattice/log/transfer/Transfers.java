@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,12 +33,18 @@ public final class Transfers {
     private final TransferQueue copies = new TransferQueue(MAX_RUNNING_COPIES);
     private final @Nullable Transfer[] transfers;
     private final IntToLongFunction getRecoveryEpoch;
+    private final IntPredicate mayAcceptGaps;
 
     /** The commit index at which each diverged replica is kept. It advances only if a forced recovery continues that log. */
     private final Map<Integer, Long> divergedCommitIndexes = new HashMap<>();
 
     public Transfers(
-            NodeContext context, NodeStorage storage, PeerNetwork network, IntToLongFunction getRecoveryEpoch) {
+            NodeContext context,
+            NodeStorage storage,
+            PeerNetwork network,
+            IntToLongFunction getRecoveryEpoch,
+            IntPredicate mayAcceptGaps) {
+        this.mayAcceptGaps = mayAcceptGaps;
         this.getRecoveryEpoch = getRecoveryEpoch;
         this.context = context;
         this.storage = storage;
@@ -172,7 +179,7 @@ public final class Transfers {
         CopyCursor cursor = replica.getCopyCursor();
         String copySourceId =
                 cursor != null && client.isReachable(cursor.sourceNodeId()) ? cursor.sourceNodeId() : sourceId;
-        var copy = new ShardCopy(context, storage, client, throttle, replica, sourceId, outcome -> {
+        var copy = new ShardCopy(context, storage, client, throttle, mayAcceptGaps, replica, sourceId, outcome -> {
             cancelTransfer(shard);
             if (outcome == TransferOutcome.COMPLETED) {
                 LOGGER.info("Copied shard={} through index={}", shard, replica.getCommitIndex());
