@@ -352,3 +352,43 @@ A model reader that wrote none of them.
 | `ReconnectStormTest` | The new counter had also taken the checks' snapshot reads out of this test | **Restored:** it requires zero of both kinds, and passes |
 | `bench reconnect-storm` | Does not count the checks' snapshot reads | **Cannot be restored.** Its bystanders have five typists per document, and a check of their collisions [reads a snapshot by design](bugs/conflict-checks-read-snapshots.md) if its window precedes the versions in memory. That happens without a storm, so zero is no property of the product |
 | `ShardCountTest.editedShardFailsOver…` | 1,100 ms for the idle shards instead of 500 | **500 cannot be restored** at 3,000 shards without undoing [the pace of claims](many-shard-failover.md). They take 975 simulated ms, so the limit is now 1,000. A new case requires 100 ms at the default 256 shards, which take 30 |
+
+## Second reading of the changes since `8caffda7`
+
+A model reader that wrote none of them read every test, oracle, workload, simulator and load-generator file that lost or changed lines. A verdict is from reading unless it reports a run. No limit, timing or seed was loosened to get a pass.
+
+### The load generator
+
+| File | Change | Verdict |
+|---|---|---|
+| `ClientPopulation`, `LoadGenerator`, `Visitors` | Idle connections and cold opens have their own loops | **The validity rule no longer saw their lag.** Their probes, 20 a second per loop, shared one p99 with all keystrokes: 160 of 15,000 samples a second with eight loops at a quarter of the peak. They run timed readers, opens and the reconnect storm. **Restored:** `idle client lag` has the same `maxLagMillis`, with a case in `ResultMergerTest`. The limit of 90% busy covered every loop. Typists' latencies in a storm are not comparable with earlier runs |
+| `GeneratorLoop` | Records all overdue probes in one turn | Sound: each still has its whole delay since its due time |
+| `CountingTransport`, `Measurements`, `LatencyAnalysis` | Became `MeasuredConnection`, with three more timelines | The same counters. No check reads the new timelines |
+| `TypingModel`, `BrowserProcess`, `browser-process.ts` | Tables; a suggester suggests its formats, and the browser suggests too. The browser's text includes cells and references | The same random draws, and the same edits without tables or suggestions. `hot-room-suggesting` is another workload now. With tables, a typist follows only another's newline, so fewer inserts collide |
+| `DocumentGroup`, `GatewayApi`, `bench/write-comments.mjs` | The generator writes the comments | A failed reply fails the run. Unlike the deleted script, it neither lists nor times comments, and writes no private ones |
+
+### Tests
+
+| File | Change | Verdict |
+|---|---|---|
+| `ConfigurationDocumentationTest` | The manual's table of options is gone | Another property, because `--help` is the reference. Every visible option needs a description, and three pages may name only existing ones, of any command |
+| `SuggestionPropertiesTest` | An accepted edit that has a cell may have more newlines than the plain edit | Weaker, by the deliberate rule that a suggested cell starts on its own line. It permits any number of newlines without a cell, anywhere. Text and attributes stay exact, and so does a rejection |
+| `test-vectors/suggestions.json`, the SDK's `suggestions.test.ts` | Written again, with 150 more cases | As strict. Compared by a script: the first 150 have the same contents and edits, and the same 11 are permitted. 24 differ, only in `reject`: a row is deleted instead of marked as removed, or joins the suggestion of its text |
+| `UndeclaredMovesTest` | Also counts visited entries, after a second restore | Stricter. The limit on work remains |
+| `MaskedResumeTest` | The placeholder link is no longer permitted | Stricter |
+| `ShardCountTest`, `ReconnectStormTest`, `LevelMigrationTest` | 1,000 ms instead of 1,100; both counters; the callback | Stricter |
+| `SeedSearchTest` | Four tests became one with parameters | The same seeds and assertion |
+| `ModelCluster` | Lagging shards and postponed handovers | Both are empty by default |
+| `log.pml` | `relayPosition` | Only more schedules |
+| `ReleaseFixtureTest` | Repeated assertions moved into a method | The same assertions |
+| `TextSearchTest` | Deleted with its unused class | Nothing is left to test |
+| `ConflictCheck`, `ConflictPropertyTest`, `Draft`, `HistoryBenchmark`, `RedlineCostTest`, `VersionComparisonTest` | New signatures | As strict. The oracle's detector now caches versions, but only those that it has read itself |
+| `ApiDocumentationTest`, `TextImportTest`, `tutorial.test.ts`, `alerts.test.yaml` | Paths of the manual | The same checks |
+| `BackendClusterTest`, `ContentDigestTest`, `SimulatedClient`, `ModelClient`, `RollingRestart`, `Workload`, `BenchCommand`, `GenerateCommand`, `JoinCommand`, `vectors.js`, `fake-gateway.ts`, `fake-log.ts`, `client-scenarios.test.ts`, `sending-policy.test.ts`, `simulate.sh`, `test.sh`, `test-release.sh`, `test-upgrade.sh`; in `conformance`, `http-client.ts`, `service.ts`, `stream-client.ts`, `cluster-node.ts`, `cluster.ts`, `bytes.ts`, `delta.ts` and `messages.ts` | Comments and help texts | No check changed |
+
+### Changes that could lose data
+
+- **Relayed positions.** No defect found. A commit still needs the follower's own acknowledgement and every delegate's answer, and a relay is sent only under a delegation, so from level 5.
+- **Two delegates could lose an acknowledged edit,** with or without the relay: [stale-delegate-position](bugs/stale-delegate-position.md). The reader reproduced and fixed it, and the relay's author read the fix.
+- **Copying from a damaged source** had [lost its guard beside a source of 0.4.0](bugs/gaps-copied-beside-intact-replica.md). The reader restored it.
+- No lost edit or wrong answer was found in the versions of a load, the second read of a document's head, the pace of a return or the restore's skipped pages. The checkpoint's summaries have [a difference that their author measured](takeover-cost.md#differences-from-a-single-detector).
