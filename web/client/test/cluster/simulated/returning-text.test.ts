@@ -318,6 +318,13 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
   await scenario.expectMark(passage);
 });
 
+it("marks no HTTP edit that names no conflict and is only near one", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(...listMergeSteps(["alice [250|300]"], "bob [250|500]"));
+  await scenario.cluster.waitFor(scenario.cluster.submitEdit("script", "http", 1, new Delta().retain(5).insert("!")));
+  expect((await scenario.readOutcome()).marks).toEqual(["500300"]);
+});
+
 it("withholds a stored wording once its text is pasted elsewhere", async () => {
   const scenario = await Scenario.open(TEXT);
   const listWordings = () => scenario.bob.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));

@@ -76,9 +76,13 @@ final class ChosenText {
     private void addChoice(Hunk choice, boolean isChecked) {
         IdRope screen = window.getScreen(choice.getEdit());
         int end = choice.screenIndex + choice.inserted.getLength();
-        IdList nearby = choice.removed
-                .concat(screen.slice(choice.screenIndex - MAX_DISTANCE, choice.screenIndex))
-                .concat(screen.slice(end, end + MAX_DISTANCE));
+        IdList passage = choice.removed.concat(sliceThroughSaved(screen, end, choice));
+        // Any HTTP edit may be a choice, but most that name no conflict are none.
+        IdList nearby = choice.getEdit().conflictId == 0
+                ? passage
+                : choice.removed
+                        .concat(screen.slice(choice.screenIndex - MAX_DISTANCE, choice.screenIndex))
+                        .concat(screen.slice(end, end + MAX_DISTANCE));
         addToLists(choices, nearby, choice);
         for (Hunk deletion : listHunks(repeatedDeletions, nearby, choice.action.seenSeq())) {
             if (hasMissed(choice, deletion.getEdit())) {
@@ -96,7 +100,6 @@ final class ChosenText {
             addDispute(choice.inserted, choice, choice);
         }
         // A move that the user has seen matters only if it took text from the passage.
-        IdList passage = choice.removed.concat(sliceThroughSaved(screen, end, choice));
         Set<Hunk> pastes = listHunks(returns, isChecked ? passage : IdList.EMPTY, edit.marksSeq);
         listHunks(returns, isChecked ? nearby : IdList.EMPTY, choice.action.seenSeq()).stream()
                 .filter(paste -> hasMissed(choice, paste.getEdit()))
