@@ -60,7 +60,7 @@ The call broke no promise for the Java and SDK clients. The page's heap stayed b
 
 ## The stalls
 
-Runs of 500 ms and more had many frames with 50 to 310 ms of forced layout. The cause was [the scroll anchor](bugs/scroll-anchor-lays-out-every-line.md), which matters only once the page has scrolled, so shorter runs rarely showed it.
+Runs of 500 ms and more had many frames with 50 to 310 ms of forced layout. A local trace showed such a frame in [the scroll anchor](bugs/scroll-anchor-lays-out-every-line.md). It needs a page that has just scrolled past the top of the document, as it does when others push the caret down. No run on a quiet host has confirmed that it was the only cause.
 
 Two guesses were wrong. The stall was about as long as the benchmark's pause around its forced collection, but happened at other times. And frames do not starve the socket: a trace had up to 24 messages between two frames.
 

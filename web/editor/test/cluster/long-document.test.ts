@@ -223,9 +223,13 @@ test("a remote edit measures no distant line at any scroll position, and moves n
     return state;
   });
 
-  // A line is about 31 pixels high, so the top of the viewport passes its text, its padding and its edge.
+  // The top of the viewport passes the edge of the document, and then the padding and the text of its first line.
+  const firstScrollTop =
+    (await firstLine.boundingBox())!.y - (await editor.page.getByRole("main").boundingBox())!.y - 5;
   for (let stepIndex = 0; stepIndex < 40; stepIndex++) {
-    await editor.page.getByRole("main").evaluate((scroller, top) => (scroller.scrollTop = top), 200 + stepIndex);
+    await editor.page
+      .getByRole("main")
+      .evaluate((scroller, top) => (scroller.scrollTop = top), firstScrollTop + stepIndex);
     await remote.submit(new Delta().insert("x"));
     await expect.poll(() => firstLine.textContent(), POLL_OPTIONS).toBe("x".repeat(stepIndex + 1) + LINES[0]!);
   }
