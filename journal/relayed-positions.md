@@ -41,3 +41,6 @@ Two more runs missed the 20%. One at `--scale 0.002` with only this change had r
 
 The model has the relay as `relayPosition`. `delegation` holds in 2.9 million states, `any-delegation` in 8.9, `two-delegations` in 5.4, `long-delegation` in 5.3 and `long-delegating-owner` in 2.8, and the nine instances without a rule of delegation still fail.
 The model has no reads, so the parallel rounds rest on the tests and the simulator.
+
+With the relay, 33,000 new simulator seeds passed, on five successive builds: 3,000 each from 141,000,000 and 142,000,000, 10,000 each from 143,000,000 and 144,000,000, and 7,000 from 145,000,000 on `2796908a`.
+So did 3,000 seeds of both schedules of `RandomRollbackTest`.
