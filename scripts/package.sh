@@ -10,7 +10,7 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir "$staging_directory/$release_name"
 cp -R lattice conf lib deploy docs README.md CHANGELOG.md "$staging_directory/$release_name"
-rm -f "$staging_directory/$release_name"/lib/*.aot
+rm -f "$staging_directory/$release_name/lib/lattice.aot"
 tar -czf "$output_directory/$release_name.tar.gz" -C "$staging_directory" "$release_name"
 # ./lattice has built the SDK above.
 npm --prefix web run --silent build:library --workspace editor

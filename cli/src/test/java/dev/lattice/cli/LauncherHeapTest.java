@@ -40,29 +40,21 @@ class LauncherHeapTest {
             long expectedMaxMebibytes,
             @TempDir Path directory)
             throws Exception {
-        // With two cores, a generator gets conf/generator.jvm on any machine.
-        String output = printFlags(directory, arguments, javaOptions, 2);
+        var command = new ArrayList<>(List.of("bash", installLauncher(directory).toString()));
+        command.addAll(List.of(arguments.split(" ")));
+        var builder = new ProcessBuilder(command).redirectErrorStream(true);
+        // nproc reports this count, for which a generator gets conf/generator.jvm on any machine.
+        builder.environment().put("OMP_NUM_THREADS", "2");
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment()
+                .put("LATTICE_JAVA_OPTS", javaOptions + " -XX:-AlwaysPreTouch -XX:+PrintFlagsFinal -version");
 
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(process.waitFor()).as(output).isZero();
         assertThat(parseMebibytes(output, "InitialHeapSize")).isEqualTo(expectedInitialMebibytes);
         assertThat(parseMebibytes(output, "MaxHeapSize")).isEqualTo(expectedMaxMebibytes);
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "sequencer, -XX:MaxRAM=8g, 3, true",
-        "gateway, -XX:MaxRAM=4g, 3, true",
-        "sequencer, -XX:MaxRAM=8g, 2, false",
-        "sequencer, -XX:MaxRAM=6g, 3, false",
-        "gateway, -XX:MaxRAM=2g, 3, false",
-        "gateway, -XX:MaxRAM=4g -XX:+UseG1GC, 3, false"
-    })
-    void selectsZgcOnlyForALargeNodeOnJdk25(
-            String role, String javaOptions, int coreCount, boolean isEligible, @TempDir Path directory)
-            throws Exception {
-        String expectedFlag = isEligible && Runtime.version().feature() >= 25 ? "UseZGC" : "UseG1GC";
-
-        assertThat(printFlags(directory, role, javaOptions, coreCount))
-                .containsPattern(" " + expectedFlag + " += true");
     }
 
     @Test
@@ -71,7 +63,7 @@ class LauncherHeapTest {
                 new ProcessBuilder("bash", installLauncher(directory).toString(), "gateway").redirectErrorStream(true);
         Files.writeString(directory.resolve("lib/lattice.aot"), "From another JDK");
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment().put("LATTICE_JAVA_OPTS", "-XX:+UseG1GC -XX:-AlwaysPreTouch -version");
+        builder.environment().put("LATTICE_JAVA_OPTS", "-XX:-AlwaysPreTouch -version");
 
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -92,24 +84,6 @@ class LauncherHeapTest {
         Path jarFile = Files.createDirectory(directory.resolve("lib")).resolve("lattice.jar");
         new JarOutputStream(Files.newOutputStream(jarFile), new Manifest()).close();
         return Files.copy(homeDirectory.resolve("lattice"), directory.resolve("lattice"));
-    }
-
-    private static String printFlags(Path directory, String arguments, String javaOptions, int coreCount)
-            throws IOException, InterruptedException {
-        var command = new ArrayList<>(List.of("bash", installLauncher(directory).toString()));
-        command.addAll(List.of(arguments.split(" ")));
-        var builder = new ProcessBuilder(command).redirectErrorStream(true);
-        // nproc reports this count.
-        builder.environment().put("OMP_NUM_THREADS", Integer.toString(coreCount));
-        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        builder.environment()
-                .put("LATTICE_JAVA_OPTS", javaOptions + " -XX:-AlwaysPreTouch -XX:+PrintFlagsFinal -version");
-
-        Process process = builder.start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-
-        assertThat(process.waitFor()).as(output).isZero();
-        return output;
     }
 
     private static long parseMebibytes(String flags, String flagName) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 /** The training run. The launcher makes the JVM record it, and passes the cache to later starts. */
 @Command(
         name = "create-aot-cache",
-        description = "Writes lib/*.aot, with which gateways and sequencers start faster. Needs JDK 25 or newer.")
+        description = "Writes lib/lattice.aot, with which gateways and sequencers start faster. Needs JDK 25 or newer.")
 public final class CreateAotCacheCommand implements Callable<Integer> {
     private static final int SEQUENCER_COUNT = 3;
 
