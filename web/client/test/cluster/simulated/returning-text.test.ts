@@ -307,6 +307,27 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
     "We",
   ],
   [
+    "a word that is moved a second time while another user chooses it",
+    TEXT,
+    [
+      ...listMergeSteps(["alice cut [valid]"], "bob [|in]valid"),
+      ["bob disconnect", "bob choose invalid", "alice paste End[]"],
+      ["alice disconnect", "alice cut End[valid]", "alice paste []Terms", "bob reconnect"],
+      "alice reconnect",
+    ],
+    "validTerms",
+  ],
+  [
+    "a space with a fault, beside which two users undo one deletion",
+    "Pay it now\n",
+    [
+      ...listMergeSteps(["alice [now|]"], "bob [it|fees]"),
+      ["alice [fees|]", "bob [fees|]"],
+      ["alice undo", "bob undo"],
+    ],
+    "s ",
+  ],
+  [
     "the space between another user's key and a paste that follows a paste",
     TEXT,
     ["alice [End|]", "alice days.\n[|Fees ]", ["bob Fees[|!]", "alice Fees [|are due]"]],
@@ -316,6 +337,15 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
   const scenario = await Scenario.open(text);
   await scenario.runSteps(...steps);
   await scenario.expectMark(passage);
+});
+
+it("marks a chosen word that an HTTP caller has concurrently deleted", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(...WORD_CONFLICT, ["alice disconnect", "alice choose invalid"]);
+  const deletion = new Delta().retain(TEXT.indexOf("lid")).delete(2);
+  await scenario.cluster.waitFor(scenario.cluster.submitEdit("script", "http", 1, deletion));
+  await scenario.runSteps("alice reconnect");
+  await scenario.expectMark("invalid");
 });
 
 it("marks no HTTP edit that names no conflict and is only near one", async () => {
