@@ -143,8 +143,10 @@ export class SyncState {
 
   /** Queues `edit`, or composes it into the last pending edit. */
   addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
-    const { seenSeq, screen, isTyped, isOffline, isUndo } = intent;
+    const { seenSeq, screen, isTyped, isUndo } = intent;
     const isContinuation = this.#isContinuation(edit, intent);
+    // The owner takes a continuation for composed keys, whose typist adapts to others unless it is offline.
+    const isOffline = isContinuation && insertsSeveralWords(edit) ? true : intent.isOffline;
     const isOpaque = this.#isQueueLong;
     let pendingEdit = this.#findCompositionTarget(edit, intent);
     this.typingRun.recordEdit(edit, isTyped);
@@ -286,5 +288,13 @@ function isCompositionWithinLimits(first: Edit, second: Edit): boolean {
   return (
     first.insertedLength + second.insertedLength <= MAX_INSERTED_LENGTH &&
     first.ops.length + second.ops.length < SMALL_EDIT_OP_COUNT
+  );
+}
+
+/** No key or input method does that, so such an edit is a paste. */
+function insertsSeveralWords({ insertedLength, ops }: Edit): boolean {
+  return (
+    insertedLength > 1 &&
+    /\S\s+\S|\S\n/.test(ops.map(({ insert }) => (typeof insert === "string" ? insert : "")).join(""))
   );
 }

@@ -328,6 +328,12 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
     "s ",
   ],
   [
+    "the space between another user's key and a paste that follows its user's keys",
+    TEXT,
+    [["alice [|\n]End", "alice .\n\n[|Fees are due\n]End", "bob wait 300", "bob due[| ]"]],
+    "due",
+  ],
+  [
     "the space between another user's key and a paste that follows a paste",
     TEXT,
     ["alice [End|]", "alice days.\n[|Fees ]", ["bob Fees[|!]", "alice Fees [|are due]"]],
