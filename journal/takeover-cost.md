@@ -86,7 +86,7 @@ It would save 0.5 s of CPU per takeover, and cost each sequencer 0.05 cores at a
 ### Differences from a single detector
 
 A random test of undeclared cuts and pastes, with a new owner after each edit, differed from a single detector in 38 of 10,000 seeds with `OldDeletions`; see [the bug](bugs/new-owner-misses-repeated-cut.md). It differs in 6 with the summaries, 4 of them new.
-In those, a user pastes *undisputed* text that was cut before the window into a marked word. The new owner takes it for typed text, which can end that mark. The earlier code had the same gap, unless it happened to replay for another reason. Closing it needs a hash of every deletion.
+In those, a user pastes *undisputed* text that was cut before the window into a marked word. The new owner takes it for typed text, which can end that mark. The earlier code had the same gap, unless it happened to replay for another reason. I thought that closing it needs a hash of every deletion, but [a short replay](bugs/new-owner-ends-mark-at-paste.md) fixed all six.
 Without such pastes, the first difference is at seed 8,300, where the new owner has one more mark. 2,300 new simulator seeds, from 714160000, found none.
 
 ## Open

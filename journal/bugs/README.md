@@ -237,6 +237,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
 | [moved-revision-repeats-clause](moved-revision-repeats-clause.md) | an author who chose its own wording twice got the clause twice |
 | [nested-undos-repeat-word](nested-undos-repeat-word.md) | two undos of unequal, overlapping deletions restore the shared word twice |
+| [new-owner-ends-mark-at-paste](new-owner-ends-mark-at-paste.md) | after an owner change, a paste of unmarked text ended a mark |
 | [new-owner-misses-repeated-cut](new-owner-misses-repeated-cut.md) | a new owner left some undeclared pastes of marked text unmarked |
 | [new-text-matches-shared-deletion](new-text-matches-shared-deletion.md) | new text gets a false mark if it overlaps text that two users deleted there |
 | [ninth-original-skipped](ninth-original-skipped.md) | an edit after eight pending originals was never checked |

@@ -188,12 +188,13 @@ public final class ConflictDetector {
         }
     }
 
-    /** {@code edit} may bring back disputed text that was deleted before the window, or delete some that was copied before it. */
+    /** {@code edit} may paste text that was cut before the window, in or beside a dispute, or delete disputed text that was copied before it. */
     private void resolveUndeclaredMoves(EditLog log, LoggedEdit edit) {
         long minSeq = edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT);
         if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH) {
             minEntryCount = MAX_INDIRECT_REPLAY_COUNT;
             extendWindow(log, store.findOldestDeletionSeq(edit, minSeq));
+            extendWindow(log, Math.max(minSeq, checker.moves.findOldestAdjacentDisputeSeq(edit.delta())));
         }
         extendWindow(log, Math.max(Math.max(1, minSeq), checker.moves.findOldestCopySeq(edit.delta())));
     }

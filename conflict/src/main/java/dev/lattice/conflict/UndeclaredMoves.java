@@ -268,6 +268,29 @@ final class UndeclaredMoves {
         return oldestSeq;
     }
 
+    /**
+     * Returns the earliest version that had an open or ended dispute beside an insert of the next entry, {@code delta}. If that insert is
+     * the paste of a later cut, even of undisputed text, the characters beside it keep their faults; see {@link EndedFaults}.
+     */
+    long findOldestAdjacentDisputeSeq(Delta delta) {
+        long[] oldestSeq = {window.getHeadSeq()};
+        for (Change change : Change.listChanges(delta)) {
+            if (change.insertLength() < MIN_LENGTH) {
+                continue;
+            }
+            IdList adjacentIds = window.getHead()
+                    .slice(change.index() - 1, change.index())
+                    .concat(window.getHead().slice(change.getEndIndex(), change.getEndIndex() + 1));
+            for (IdMap<Dispute> runs : List.of(disputes.runs, disputes.endedFaults.runs)) {
+                runs.visitRuns(
+                        adjacentIds,
+                        (startId, endId, dispute) -> oldestSeq[0] =
+                                Math.min(oldestSeq[0], dispute == null ? Long.MAX_VALUE : dispute.firstSeq()));
+            }
+        }
+        return oldestSeq[0];
+    }
+
     /** Returns the disputed runs of the head that {@code change} only deletes, unless they are a part of one passage. */
     private List<DisputedRun> listDeletedConflictRuns(Change change) {
         if (change.isFormat() || change.insertLength() > 0 || change.baseLength() < MIN_LENGTH) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves, copies and reverts of HTTP callers. With {@code reopens}, a new owner checks each edit. */
 class UndeclaredMovesTest {
@@ -106,6 +107,47 @@ class UndeclaredMovesTest {
         assertThat(formatHead()).isEqualTo("Pay 300500 now.|One|End");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheMarkOfAWordIntoWhichUnmarkedTextIsPasted(boolean reopens) {
+        this.reopens = reopens;
+        mergeLetters();
+        replaceText("carol", "Pay ", "250", "");
+        replaceText("carol", "Ox", "", "250");
+
+        assertThat(formatHead()).isEqualTo("[Ox250nye]|Pay  now.|End");
+    }
+
+    @Test
+    void replaysNoEntryBeforeTheMarkBesideAnInsert() {
+        IntStream.range(0, 2000).forEach(index -> replaceText("dave", "End", "", "x"));
+        mergeLetters();
+        detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+        log.visitedCount = 0;
+
+        replaceText("carol", "Ox", "", "250");
+        assertThat(log.visitedCount).isLessThan(300);
+    }
+
+    /** A new owner does not replay the first cut, which precedes the mark. See journal/bugs/new-owner-ends-mark-at-paste.md. */
+    @Test
+    @ExpectedToFail(value = "A new owner takes the second paste for typed text", withExceptions = AssertionError.class)
+    void keepsTheMarkAtASecondPasteAfterAnOwnerChange() {
+        reopens = true;
+        keepsTheMarkAtASecondPaste();
+    }
+
+    @Test
+    void keepsTheMarkAtASecondPaste() {
+        replaceText("carol", "Pay ", "250", "");
+        replaceText("carol", "Pay ", "", "250");
+        mergeLetters();
+        replaceText("carol", "Pay ", "250 now", "");
+        replaceText("carol", "Ox", "", "250");
+
+        assertThat(formatHead()).isEqualTo("[Ox250nye]|Pay .|End");
+    }
+
     @Test
     void marksTheSameTextAsASingleDetectorInRandomCutsAndPastes() {
         for (long seed = 1; seed <= 1000; seed++) {
@@ -114,8 +156,7 @@ class UndeclaredMovesTest {
     }
 
     /**
-     * Returns the marked text after each step. Users cut ranges, also concurrently, and paste all or a part of an earlier cut of marked text.
-     * A new owner takes the paste of any other cut for typed text.
+     * Returns the marked text after each step. Users cut ranges, also concurrently, and paste all or a part of an earlier cut.
      */
     private List<String> listRandomResults(long seed, boolean reopens) {
         this.reopens = reopens;
@@ -132,8 +173,7 @@ class UndeclaredMovesTest {
             int index = random.nextInt(text.length());
             if (cuts.isEmpty() || random.nextBoolean()) {
                 int endIndex = Math.min(text.length() - 1, index + random.nextInt(2, 20));
-                if (detector.listConflicts().stream()
-                        .anyMatch(conflict -> Math.max(conflict.start(), index) < Math.min(conflict.end(), endIndex))) {
+                if (index < endIndex) {
                     cuts.add(text.substring(index, endIndex));
                 }
                 if (index < endIndex && random.nextInt(3) == 0) {
@@ -159,6 +199,13 @@ class UndeclaredMovesTest {
         Delta second = createReplacement(prefix, "250", "500");
         appendEdit("alice", first, baseSeq, baseSeq);
         appendEdit("bob", second, baseSeq, baseSeq);
+    }
+
+    /** Merges two letters into the word "Oxnye", which nobody wrote. */
+    private void mergeLetters() {
+        long baseSeq = log.getHeadSeq();
+        appendEdit("alice", Delta.insertAt(1, "x"), baseSeq, baseSeq);
+        appendEdit("bob", Delta.insertAt(2, "y"), baseSeq, baseSeq);
     }
 
     private void replaceText(String user, String prefix, String oldText, String newText) {
