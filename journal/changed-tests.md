@@ -355,13 +355,13 @@ A model reader that wrote none of them.
 
 ## Second reading of the changes since `8caffda7`
 
-A model reader that wrote none of them read every test, oracle, workload, simulator and load-generator file that lost or changed lines. A verdict is from reading unless it reports a run. No limit, timing or seed was loosened to get a pass.
+A model reader that wrote none of them read every test, oracle, workload, simulator and load-generator file that lost or changed lines. A verdict is from reading unless it reports a run. No limit, timing or seed was loosened to get a pass, but the SDK's conflict oracle gained six exemptions after failing seeds.
 
 ### The load generator
 
 | File | Change | Verdict |
 |---|---|---|
-| `ClientPopulation`, `LoadGenerator`, `Visitors` | Idle connections and cold opens have their own loops | **The validity rule no longer saw their lag.** Their probes, 20 a second per loop, shared one p99 with all keystrokes: 160 of 15,000 samples a second with eight loops at a quarter of the peak. They run timed readers, opens and the reconnect storm. **Restored:** `idle client lag` has the same `maxLagMillis`, with a case in `ResultMergerTest`. The limit of 90% busy covered every loop. Typists' latencies in a storm are not comparable with earlier runs |
+| `ClientPopulation`, `LoadGenerator`, `Visitors` | Idle connections and cold opens have their own loops | **The validity rule no longer saw their lag.** Their probes, 20 a second per loop, shared one p99 with all keystrokes: 160 of 15,000 samples a second with eight loops at a quarter of the peak. They run timed readers, opens and the reconnect storm. **Restored:** `idle client lag` has the same `maxLagMillis`, in `ResultMerger`, with a case in its test. The limit of 90% busy covered every loop. Typists' latencies in a storm are not comparable with earlier runs |
 | `GeneratorLoop` | Records all overdue probes in one turn | Sound: each still has its whole delay since its due time |
 | `CountingTransport`, `Measurements`, `LatencyAnalysis` | Became `MeasuredConnection`, with three more timelines | The same counters. No check reads the new timelines |
 | `TypingModel`, `BrowserProcess`, `browser-process.ts` | Tables; a suggester suggests its formats, and the browser suggests too. The browser's text includes cells and references | The same random draws, and the same edits without tables or suggestions. `hot-room-suggesting` is another workload now. With tables, a typist follows only another's newline, so fewer inserts collide |
@@ -374,7 +374,8 @@ A model reader that wrote none of them read every test, oracle, workload, simula
 | `ConfigurationDocumentationTest` | The manual's table of options is gone | Another property, because `--help` is the reference. Every visible option needs a description, and three pages may name only existing ones, of any command |
 | `SuggestionPropertiesTest` | An accepted edit that has a cell may have more newlines than the plain edit | Weaker, by the deliberate rule that a suggested cell starts on its own line. It permits any number of newlines without a cell, anywhere. Text and attributes stay exact, and so does a rejection |
 | `test-vectors/suggestions.json`, the SDK's `suggestions.test.ts` | Written again, with 150 more cases | As strict. Compared by a script: the first 150 have the same contents and edits, and the same 11 are permitted. 24 differ, only in `reject`: a row is deleted instead of marked as removed, or joins the suggestion of its text |
-| `UndeclaredMovesTest` | Also counts visited entries, after a second restore | Stricter. The limit on work remains |
+| `UndeclaredMovesTest` | Also counts visited entries, after a second restore | Stricter. The limit on work remains. Its new random test at first left out the pastes that failed, and [now has all](bugs/new-owner-ends-mark-at-paste.md). Six later seeds still fail, which an expected failure records |
+| `long-document.test.ts` | The new test scrolls from the document's edge | The same assertions |
 | `MaskedResumeTest` | The placeholder link is no longer permitted | Stricter |
 | `ShardCountTest`, `ReconnectStormTest`, `LevelMigrationTest` | 1,000 ms instead of 1,100; both counters; the callback | Stricter |
 | `SeedSearchTest` | Four tests became one with parameters | The same seeds and assertion |
@@ -385,6 +386,23 @@ A model reader that wrote none of them read every test, oracle, workload, simula
 | `ConflictCheck`, `ConflictPropertyTest`, `Draft`, `HistoryBenchmark`, `RedlineCostTest`, `VersionComparisonTest` | New signatures | As strict. The oracle's detector now caches versions, but only those that it has read itself |
 | `ApiDocumentationTest`, `TextImportTest`, `tutorial.test.ts`, `alerts.test.yaml` | Paths of the manual | The same checks |
 | `BackendClusterTest`, `ContentDigestTest`, `SimulatedClient`, `ModelClient`, `RollingRestart`, `Workload`, `BenchCommand`, `GenerateCommand`, `JoinCommand`, `vectors.js`, `fake-gateway.ts`, `fake-log.ts`, `client-scenarios.test.ts`, `sending-policy.test.ts`, `simulate.sh`, `test.sh`, `test-release.sh`, `test-upgrade.sh`; in `conformance`, `http-client.ts`, `service.ts`, `stream-client.ts`, `cluster-node.ts`, `cluster.ts`, `bytes.ts`, `delta.ts` and `messages.ts` | Comments and help texts | No check changed |
+
+### The SDK's conflict oracle
+
+Each exemption followed a failing seed. The reader did not replay those seeds, and narrowed none, so the search's rate of faults is not comparable with the earlier one.
+
+| File | Change | Verdict |
+|---|---|---|
+| `random-user.ts` | Letters that a typist saw in the words at its run's first key stay seen if they leave and return | Weaker, but only for those words. `undo.test.ts` already required no mark there |
+| The same | A key's undo is a key if it inserts nothing | Narrow: an undo stays blind, and writes no word |
+| The same | An insert of one letter without a source is a key | Weaker, but the SDK gets the same call for both |
+| `safety-oracle.ts` | A client that has accepted a letter has seen its earlier events | Sound: only that client, that letter and the version on its screen |
+| The same | A gap in a format beside duplicated letters needs a struck neighbor | Weaker, only where the oracle cannot tell the copies apart |
+| The same | An inserted letter is known to its user beside an unseen copy | Sound. The retained letters of a fragment must still be seen. The cache and the loops change no result |
+| `search.ts`, `schedule.ts`, `simulated-cluster.ts`, `simulator-process.ts`, `conflict-search.ts`, `PipeServer`, `PipedCluster`, `PipedRequests` | 200 schedules share a cluster and its failovers; a dense profile | The same oracle runs on each. Old seeds have other timings. More schedules meet a failover, but few at an action of their own |
+| `schedules.test.ts` | 600 ordinary and 600 dense seeds instead of 300 | Stricter, with minimum counts at least in proportion |
+| `scenario.ts` | `choose` requires its wording; `wait` | Stricter |
+| `CommitCheck` | Skips the histories of all documents with the prefix `external` | As strict: no other simulated document has it, and their fsyncs are still checked |
 
 ### Changes that could lose data
 
