@@ -328,6 +328,12 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
     "s ",
   ],
   [
+    "a word of three letters that ends as an earlier triple did",
+    "abc d\ne fgh\n",
+    listMergeSteps(["alice cut [d]", "alice paste e []fgh"], "bob fg[|\n]h"),
+    "dfg",
+  ],
+  [
     "the space between another user's key and a paste that follows its user's keys",
     TEXT,
     [["alice [|\n]End", "alice .\n\n[|Fees are due\n]End", "bob wait 300", "bob due[| ]"]],

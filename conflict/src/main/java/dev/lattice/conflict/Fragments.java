@@ -140,7 +140,8 @@ final class Fragments {
     }
 
     private static long computeHash(long[] ids, String text, int start, int end, boolean isTriple) {
-        long hash = isTriple ? 1 : 2;
+        // A small seed would cancel the difference between two nearby IDs.
+        long hash = isTriple ? HASH_MULTIPLIER : 0;
         for (int index = start; index < end; index++) {
             hash = Long.rotateLeft(
                     (hash ^ (getUnit(text, index) == '\n' ? NEWLINE_KEY : ids[index])) * HASH_MULTIPLIER, 29);
