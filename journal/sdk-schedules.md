@@ -186,3 +186,67 @@ In these, the oracle asked for more than the guarantee:
 | 1200109 | The redo of a choice has that choice's `seenSeq`: its user has read the passage |
 | 1110259, 1114715 | A key's `seenSeq` is that of its run, which a deletion can start, and has a resolution of 50 ms |
 | 1017321 | A typist writes a word on its screen that consists only of the letters of its run |
+
+## The second search
+
+The seeds above belong to the earlier harness. [The results](#the-last-runs) are at the end.
+
+### Throughput
+
+A profile gave the JVM two thirds of the CPU, nearly all for heartbeats and for compiling. The detector took 3% of its main thread.
+
+| Change | Schedules per second on one core | |
+|---|---|---|
+| A cluster for each schedule | 19 | 8,000 schedules, with the warm-up |
+| 50 documents on one cluster and one clock, a cache of the oracle's fragments, less inlining | About 34 | Dense, warm. Writes to the pipe were then a fifth of Node's time |
+| 200 documents | About 47 | Dense, warm. A whole run of ordinary schedules gave 37 beside other tests |
+
+Each is one run on a shared machine, and the parts of the second row were not measured separately. **Missed: several times faster.** It is about twice as fast, and the profile is flat.
+A failover now hits every schedule of its group, and one group in three has failovers. A seed repeats only with its group, which `npm run search` runs for it. Any change of timing in the product gives other schedules, so a seed that passes after a fix proves little.
+
+The `dense` profile has three or four users in at most six words, and more undos, moves and choices. Its first 137,000 schedules had a miss in about 6,000, against one in 20,000 before. That gained more than the throughput.
+It ran 638,000 schedules on 14 builds. 56 had a miss, and the last 60,000 had none. Seven of the 56 passed on the next build before I had traced them.
+
+### Rules
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 31003925, 53001271, 100004481, 102014277, 182004218 | An undo counted as writing what it made beside another user's change | Near any collision or fault, an undo writes only the words and triples that existed before its step. An unknown step had none. This replaces the rule for 2101537 |
+| 120008787, 123006921, 145004702 | An edit counted as written what a rival's undo had made | A rival passes the same tests as the author (`AuthorScreen`), and its undo writes nothing, except for a repair |
+| 120004461 | A key wrote its text without another's unseen keys, which someone then deleted | It does not, unless their typist has corrected them |
+| 102003741, 104009228, 121008783, 222004779 | A run of keys, or its caret, covered more than the user's | A run continues only at its caret, which the SDK moves by the editor's predicate |
+| 161004455, 181000488, 222005957, 1200141876 | A paste or an HTTP edit counted as typing | An HTTP edit, and a continuation of several words, have the offline flag. Composed keys must follow keys, and replacing whitespace is no correction |
+| 32003531, 100011271, 100014958, 101006657, 143004815, 161006233, 203014696 | `ChosenText` kept one hunk for each character, needed an exact position, and ignored the deletions of choices | It keeps all hunks, matches within 64 characters, and lets a wording inherit the late deletions and unseen disputes of its text |
+| 52003630, 140001847, 142006202, 261002756 | The SDK offered or dismissed more than its user saw | No wording while an own edit of the passage is pending. A choice declares its wording's version. A wording counts once it was reported, and an empty passage is not kept |
+| 53001605, 104010496, 200006408, 200011778 | A dismissal, or its undo or redo, covered too much | An undo keeps its step's `seenSeq`, a redo ends only what its undo opened, and no dismissal covers a change whose neighbor is gone |
+| 104009241, 141005723 | A restore kept equal characters in the role of marked ones | It gives each index the faults of the restored version, and is checked although it only deletes |
+| 143007747, 205009382, 220000036 | A repair ended a fault that no second copy had caused | Such a fault becomes a lost change |
+| 110003557, 204009866 | An edit after the cut counted as pending before it | Only edits before the client's own deletion do |
+| 1210047161 | [A word and a triple had one hash](bugs/word-and-triple-share-hash.md) | Other seeds |
+
+Four of these have no scripted test that fails without them: the distance of 64 (100014958), the unseen dispute (203014696), the reported wording (142006202) and the redo (104010496).
+
+**Failed:** the distance of 64 for every possible choice. Each HTTP edit in a document with a conflict is one, and a browser test found `!` marked a line away. It now needs a conflict's ID.
+
+**Still open:** a paste of one word directly after its user's keys counts as typing, because an input method gives the same call.
+
+### Corrections of the oracle
+
+| Seeds | Correction | Why the oracle was wrong |
+|---|---|---|
+| 32001296, 32001967, 221007444 | The letters that a typist saw at its run's first key stay seen if they leave and return | `undo.test.ts` requires no mark there, and the Java oracle agrees |
+| 33002892 | A key that is undone and redone before it is sent is a key | It accepted the same actions in three entries |
+| 50002337, 50004218 | One pasted letter is a key | The SDK gets the same call |
+| 50005587 | A client that has accepted a letter has seen its earlier deletion | The guarantee excludes accepted text |
+| 182003109 | A gap in a format beside duplicated letters needs a struck neighbor | The format was on the other copy |
+| 200001363 | A user knows the letters that its edit inserts | An unseen copy of one was elsewhere on the screen |
+
+### The scripts of earlier testers
+
+The 109 reproduction scripts of release 0.3.0 were run on 8caffda7, before these rules. Every script on conflicts, undo and redlines passed, except two whose result changed on purpose:
+
+| Script | Result |
+|---|---|
+| `previous-sdk-conflict-is-dropped` | The reports of the SDK of 0.2.0 are no longer read, so its conflict is not stored and a freeze succeeds |
+| `upgraded-conflict-lost-after-undo` | A rolling upgrade from level 2 is refused |
+

@@ -436,6 +436,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [viewer-link-hides-stored-text](viewer-link-hides-stored-text.md) | with a viewer's link, the editor did not mention the user's unsaved text |
 | [viewer-reads-text-between-tokens](viewer-reads-text-between-tokens.md) | a returning user received text that was deleted while it had no token |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
+| [word-and-triple-share-hash](word-and-triple-share-hash.md) | a merged word of three letters was unmarked |
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |
 | [words-land-in-new-last-line](words-land-in-new-last-line.md) | words appended to the last line landed in another user's new paragraph |
