@@ -97,7 +97,9 @@ export class LocalEditor {
     const { edit, correction } = this.#limitToRole(prepared.edit);
     this.#listener.validateEdit({ ops: edit.toOps() });
     const touched = this.#findTouchedConflicts(edit);
-    const references = { ...prepared.references, dismissals: touched.flatMap(({ dismissal }) => dismissal ?? []) };
+    // An undo chooses no wording of a conflict that an earlier edit has already hidden.
+    const dismissals = touched.flatMap(({ id, dismissal }) => (this.#conflicts.findConflict(id) && dismissal) ?? []);
+    const references = { ...prepared.references, dismissals };
     const intent = { seenSeq, references, isTyped: false, isUndo: true };
     prepared.commit(this.#state.locateEdit(prepared.edit, intent).deletedAddresses);
     if (correction) this.history.followEdit({ edit: correction, deletedAddresses: [] });

@@ -328,3 +328,20 @@ it("keeps no passage that another user has just cut", async () => {
   await advanceTime(SETTLE_MILLIS);
   expect(cluster.submissions).toHaveLength(1);
 });
+
+it("chooses no wording by a second undo, once the first has ended the conflict", async () => {
+  const { cluster, alice } = await openPair("Pay 300 now.\n");
+  for (const change of ["300[|5]", "3005[|00]"]) {
+    applyChange(alice, change);
+    await advanceTime(SETTLE_MILLIS);
+  }
+  const wordings = ["3005", "300"].map((insert) => ({ user: "bob", content: { ops: [{ insert }] } }));
+  cluster.conflicts.setMark("7", { seq: 3, start: 4, end: 10, users: ["alice", "bob"], wordings });
+  await advanceTime(SETTLE_MILLIS);
+  alice.undo();
+  alice.undo();
+  await advanceTime(SETTLE_MILLIS);
+  expect([...cluster.submissions.at(-1)!.declaration!]).toEqual([
+    ...encodeDeclaration({ screenSeq: 3, seenSeq: 1, isUndo: true }),
+  ]);
+});
