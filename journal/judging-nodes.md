@@ -106,7 +106,7 @@ No healthy node was evicted in either run. Observers on 0.2.0 do not report stal
 | Judge | A node is *degraded* when over half of its observers report it. An observer that is degraded or an outlier has no vote. While no gateway has such a majority, one report of a mean delay of 100 ms suffices for a gateway, so that clients leave a single slow link. While a gateway is degraded, such reports from a third of the other gateways suffice for a sequencer. A slow link between two sites thus takes the work from one of them | `HealthMonitor`, `DegradedNodes` |
 | Cap | A third of a role in each cell, or one while a healthy peer remains. A node on probation yields to any outlier, and one that is still slow to an outlier with twice its delay. A cell's only gateway has its peers in the other cells | `DegradedNodes` |
 | Cost | A node that becomes an outlier 2 to 8 s after a peer's eviction or loss counts as overloaded by it, and stays. A further eviction then needs twice that delay, which halves every 60 s, or a silent node | `EvictionCost` |
-| Return | After a probation without reports: 5 s, doubling up to 640 s. Two minutes of health reset the length, and a restart ends the probation | `DegradedNodes` |
+| Return | After a probation without reports: 5 s, doubling up to 640 s with each eviction [after its end](bugs/probe-backlog-doubles-probation.md). Two minutes of health reset the length, and a restart ends the probation | `DegradedNodes` |
 
 A cell's sequencers exchange probes with its gateways and with three gateways of other cells, so probes grow linearly with the cluster.
 Any other link carries a keepalive every 5 s, or every 400 ms while it is in use but quiet. Each sequencer tells all gateways which of its observed gateways are live, and each observer relays a

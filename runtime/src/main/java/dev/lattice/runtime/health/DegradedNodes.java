@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class DegradedNodes {
     static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** The probation doubles each time, up to this. */
+    /** The probation doubles with each eviction that follows the end of the previous probation, up to this. */
     static final long MAX_PROBATION_NANOS = 128 * FIRST_PROBATION_NANOS;
 
     /** A node that works this long after its probation has had its full load again, and starts from the first probation. */
@@ -126,9 +126,11 @@ final class DegradedNodes {
 
     private void restartProbation(String nodeId, long nowNanos) {
         Eviction previous = evictions.get(nodeId);
+        // A node that was displaced during its probation continues the same eviction.
+        boolean isSameEviction = nodeIds.contains(nodeId) || isOnProbation(nodeId, nowNanos);
         long probationNanos = previous == null
                 ? FIRST_PROBATION_NANOS
-                : Math.min(MAX_PROBATION_NANOS, (nodeIds.contains(nodeId) ? 1 : 2) * previous.probationNanos());
+                : Math.min(MAX_PROBATION_NANOS, (isSameEviction ? 1 : 2) * previous.probationNanos());
         evictions.put(nodeId, new Eviction(nowNanos, probationNanos));
     }
 }

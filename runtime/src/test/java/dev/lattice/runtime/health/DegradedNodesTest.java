@@ -104,6 +104,26 @@ class DegradedNodesTest {
         assertThat(measureProbationSeconds()).isEqualTo(5);
     }
 
+    /** After a partition, a node reads each observer's backlog of probes, whose reports name one node and then another. */
+    @Test
+    void displacementDuringProbationDoesNotDoubleIt() {
+        for (int count = 0; count < 6; count++) {
+            assertThat(judge("abc", "b".repeat(1_500))).isEqualTo("b");
+            assertThat(judge("abc", "a".repeat(1_500))).isEqualTo("a");
+        }
+
+        assertThat(measureProbationSeconds()).isEqualTo(5);
+    }
+
+    @Test
+    void doublesProbationOfDisplacedNodeThatIsEvictedAfterItsEnd() {
+        judge("abc", "a");
+        assertThat(judge("abc", "b")).isEqualTo("b");
+        nowSeconds += 20;
+
+        assertThat(measureProbationSeconds()).isEqualTo(10);
+    }
+
     @Test
     void endsProbationOfRestartedNode() {
         judge("abc", "a");
