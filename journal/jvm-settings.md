@@ -124,3 +124,23 @@ A cold cluster on 4 cores of an idle machine, one run per cell, with the heap fl
 
 G1 stays. Serial is within the noise, and its full collection of a large heap could outlast the 1.5 s lease. At 40,000 edits/s on JDK 25, compact object headers gave 31.8 CPU s
 against 30.4 s, and 3.2 GB against 3.4 GB. C1 alone is still best for a cold room (1.44 against 2.08 µs per delivery), but costs 8% over many documents and has no intrinsics for TLS.
+
+## ZGC at the three-site peak
+
+On [real machines](three-site-peak.md#third-cluster), G1 paused a sequencer for 42 to 85 ms about every 4 s, and a gateway for 20 to 36 ms every 6 s. A commit meets the pauses of three sequencers, so they looked like the largest removable part of the p99.
+The commit "Run large nodes on ZGC with JDK 25" made generational ZGC the default from 3 cores, with 4 GiB for a sequencer, 1.5 GiB for a gateway, and an AOT cache of its own. Its pauses were under 3 ms.
+
+Each row is one run on freshly restarted nodes. Figures are the hot rooms' p99 in ms.
+
+| Collector | Seed | Steady | With the first 15 s | Worst of the first 5 s | Best second |
+|---|---|---|---|---|---|
+| G1, with one sequencer on an overloaded host | 410111 | 968 | 742 | 374 | 241 |
+| ZGC without an AOT cache | 410111 | 245 | 474 | 1,331 | 195 |
+| ZGC | 410112 | 686 | 1,106 | 2,345 | 200 |
+| ZGC (invalid for generator lag) | 410113 | 594 | 1,444 | 2,560 | 221 |
+| G1, on the same machines 4 minutes later | 410113 | 412 | 397 | 753 | 232 |
+
+**My wrong guess** came from the first two rows, between which I had also replaced that sequencer. ZGC's best seconds are 10 to 45 ms better, but everyone's start of typing took it 1.3 to 2.6 s in all three runs, and twice an owner of hot rooms fell behind later.
+In the run that I examined, that owner's machine was 9% idle. I did not find out whether the barriers in less optimized code or the concurrent work is the cause. The next commit restored G1.
+
+On two sites, G1 took 0.4 to 1.0 cores of a sequencer, of which concurrent marking was 0.11 to 0.38. Its heap stayed near the initial 2 GiB of an 8 GiB limit, so a larger initial heap should mark less often. That was not tried.
