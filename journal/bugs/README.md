@@ -150,6 +150,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-D14](drafting-D14.md) | a link without a configured gateway blamed the connection after 30 s |
 | [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
+| [drain-loses-a-zone](drain-loses-a-zone.md) | a drain beside a restart put two replicas of a shard in one site |
 | [duplicate-removal-ends-mark](duplicate-removal-ends-mark.md) | a deleted line returned unmarked next to an undo |
 | [editor-path-shows-json-error](editor-path-shows-json-error.md) | a link to `/editor#…` showed a JSON error |
 | [editor-small-faults](editor-small-faults.md) | ten small faults of the editor's page, its copies and its history panel |

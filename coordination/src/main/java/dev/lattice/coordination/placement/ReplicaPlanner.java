@@ -126,7 +126,20 @@ final class ReplicaPlanner {
                 .filter(nodeId -> mustLeave.test(cluster.getNode(nodeId)))
                 .findFirst()
                 .ifPresent(source -> selectDestination(shard, getOtherReplicas(shard, source))
+                        .filter(destination -> !shouldAwaitBetterZone(shard, source, destination))
                         .ifPresent(destination -> startMove(shard, source, destination)));
+    }
+
+    /** A live replica stays if its move would lose a zone only because a node in a better one is unavailable for now. */
+    private boolean shouldAwaitBetterZone(ShardView shard, String source, String destination) {
+        List<String> retained = getOtherReplicas(shard, source);
+        int peerCount = selector.countZonePeers(destination, retained);
+        return cluster.getNode(source).isLive()
+                && peerCount > selector.countZonePeers(source, retained)
+                && cluster.nodes().values().stream()
+                        .filter(node -> node.action() == Action.ACTIVE && !isLost(node))
+                        .filter(node -> !shard.hasMember(node.getId()))
+                        .anyMatch(node -> selector.countZonePeers(node.getId(), retained) < peerCount);
     }
 
     private void addMissingReplica(ShardView shard) {

@@ -138,6 +138,24 @@ class PlacementTest {
     }
 
     @Test
+    void drainKeepsThreeZonesWhileTheOtherNodeOfItsZoneRestarts() {
+        ModelCluster cluster = createCluster(64, "abcabc");
+        cluster.stopNode("n3");
+        cluster.runSeconds(10);
+
+        cluster.setIntent("n0", Action.DRAIN);
+        for (int second = 0; second < 120; second++) {
+            if (second == 20) {
+                cluster.startNode("n3", "a");
+            }
+            cluster.runSeconds(1);
+            assertThat(cluster.getShards()).allMatch(shard -> cluster.countZones(shard) == 3);
+        }
+
+        assertThat(cluster.countReplicas("n0")).isZero();
+    }
+
+    @Test
     void movesOnlyOwnershipWhenNoNodeCanTakeDrainedReplicas() {
         ModelCluster cluster = createCluster(64, "abc");
 
