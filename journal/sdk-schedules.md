@@ -222,6 +222,7 @@ It ran 638,000 schedules on 14 builds. 56 had a miss, and the last 60,000 had no
 | 104009241, 141005723 | A restore kept equal characters in the role of marked ones | It gives each index the faults of the restored version, and is checked although it only deletes |
 | 143007747, 205009382, 220000036 | A repair ended a fault that no second copy had caused | Such a fault becomes a lost change |
 | 110003557, 204009866 | An edit after the cut counted as pending before it | Only edits before the client's own deletion do |
+| 1220131377 | A second undo gave another wording of a conflict that the first had hidden | It is no choice |
 | 1210047161 | [A word and a triple had one hash](bugs/word-and-triple-share-hash.md) | Other seeds |
 
 Four of these have no scripted test that fails without them: the distance of 64 (100014958), the unseen dispute (203014696), the reported wording (142006202) and the redo (104010496).
@@ -250,3 +251,26 @@ The 109 reproduction scripts of release 0.3.0 were run on 8caffda7, before these
 | `previous-sdk-conflict-is-dropped` | The reports of the SDK of 0.2.0 are no longer read, so its conflict is not stored and a freeze succeeds |
 | `upgraded-conflict-lost-after-undo` | A rolling upgrade from level 2 is refused |
 
+### The last runs
+
+Each row is one uninterrupted run of new seeds with the four ordinary profiles, on one build that has the fixes of the rows above it. Three were stopped early, for a fix.
+
+| First seed | Build | Schedules | With a failover | With a miss |
+|---|---|---|---|---|
+| 1,100,000,001 | 5e953703 | 36,000 | 9,940 | 0 |
+| 1,200,000,001 | The changes of 0f0a65f7 | 200,400 | 51,689 | 1 |
+| 1,210,000,001 | 09e9f4ac | 60,000 | 15,790 | 1 |
+| 1,220,000,001 | The changes of 22aedf99 | 182,000 | 48,268 | 1 |
+| 1,230,000,001 | 9cfabc70 | **250,000** | 65,661 | **3** |
+
+The last run took 762 s on ten shared cores, and checked 1,607,660 versions, of which 278,377 had a fault. Of its 142,800 final conflicts, 24.6% cover no fault that the oracle knows; 8,000 schedules before these rules gave 24.0%.
+
+**Missed: 200,000 without a miss on one build.** These runs had one in about 120,000, against one in 20,000 before. The last three are **not fixed**, and each involves a choice:
+
+| Seed | Cause |
+|---|---|
+| 1230038824 | A choice deletes the line break in a split word, after another user has pasted a line behind that break. The word stays split, and the dismissal ends the mark of its second part. `listDivergentText` should also compare `ends` with `screenEnds` |
+| 1230242944 | A restore brings back the characters that a chosen wording had repeated, and the undo of that choice then leaves them unmarked. `ChosenText` does not link the deletion of a wording to an earlier return |
+| 1230070444 | A user moves the first part of a marked passage, and then chooses its earlier wording. That repeats the other part, which another user deletes meanwhile |
+
+A wording has new IDs, and every link to the old ones is by position. Giving a choice the IDs of its wording would end the last two, and most of the choices' misses above.
