@@ -328,6 +328,16 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
     "s ",
   ],
   [
+    "a split word whose choice deletes the line break, after another user has added a line behind that",
+    "Fees\nPay valid\n",
+    [
+      ...listMergeSteps(["alice va[|\n]lid"], "bob valid[|s]"),
+      ["bob disconnect", "bob choose valids", "carol cut [Fees\n]", "carol paste []lids"],
+      "bob reconnect",
+    ],
+    "lids",
+  ],
+  [
     "a word of three letters that ends as an earlier triple did",
     "abc d\ne fgh\n",
     listMergeSteps(["alice cut [d]", "alice paste e []fgh"], "bob fg[|\n]h"),

@@ -73,13 +73,14 @@ final class Dismissals {
         }
     }
 
-    /** Returns the text around each change whose neighbor another user has deleted, or has separated from it by a line break. */
+    /** Returns the text around each change whose neighbor another user has deleted, or has separated from it. */
     private IdList listDivergentText(DeclaredAction declared) {
         var words = new IdList.Builder();
         for (Hunk hunk : declared.hunks()) {
             Change change = hunk.screenChange;
             if (change != null
                     && !(hunk.newlines.isEmpty()
+                            && hunk.ends.equals(hunk.screenEnds)
                             && window.selectPresent(hunk.screenEnds).equals(hunk.screenEnds))) {
                 words.addAll(declared.screen()
                         .slice(
