@@ -151,6 +151,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [where-the-time-goes](where-the-time-goes.md) | The whole peak in three sites with TLS: each phase beside its limit, and why the slowest machines were slowest |
 | [three-site-peak](three-site-peak.md) | The peak on real machines after the speed work, beside the floor, and what limited it |
 | [performance-0.2.0](performance-0.2.0.md) | The superseded measurements of 0.2.0 on 110 server cores |
+| [performance-0.5.0-development](performance-0.5.0-development.md) | Figures of development builds of 0.5.0 that were not repeated, and the layouts of earlier releases |
 | [performance-0.3.0](performance-0.3.0.md) | The measurements of 0.3.0 and 0.4.0: the peak and its faults in one site, 1,000 machines, closing calls and redlines |
 
 ## Verification

@@ -82,11 +82,11 @@ The whole run passed four times in a row on 32 cores, in 693 to 808 s; the last 
 | Test | Its failure | Passes in a row on `c0c316fb`, on 2 cores |
 |---|---|---|
 | "two users who backspace over one number", three orders in Chromium | The likeliest cause of the failure in `editor` | 20 |
-| `BackupTest.transfersHistoryThatIsTwiceTheHeap` | 429, whose cause was only computed | 8 of the planned 20. That cause needs a fast machine, so these runs say little about it |
-| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | None of the planned 20. It passed once on `8caffda7`, in 288 s |
-| `SiteTest.slowOrLossyLink…` | 227 ms, on a flush rule that was then replaced | Not repeated here |
+| `BackupTest.transfersHistoryThatIsTwiceTheHeap` | 429, whose cause was only computed | 20. That cause needs a fast machine, so these runs say little about it |
+| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | 15 of the planned 20, on `da18737a` |
+| `SiteTest.slowOrLossyLink…` | 227 ms, on a flush rule that was then replaced | [4 of 300 other seeds fail](site-faults.md#the-lossy-case-on-other-seeds), with a known cause |
 
-On 2 cores, a fresh clone of `8caffda7` built in 89 s. Its five longest suites passed: `java-cli` in 592 s, `java-backup` in 654, `sdk` in 557, `upgrade` in 288 and `firefox-3` in 745, against a limit of 1,800 each. No whole run on 2 cores has ended yet.
+On 2 cores, a fresh clone of `8caffda7` built in 89 s. Its five longest suites passed: `java-cli` in 592 s, `java-backup` in 654, `sdk` in 557, `upgrade` in 288 and `firefox-3` in 745, against a limit of 1,800 each. After 130 minutes, 19 of the 28 suites had passed and none had failed; that run had not ended.
 
 ## The testers' scripts
 

@@ -265,11 +265,11 @@ Each row is one uninterrupted run of new seeds with the four ordinary profiles, 
 
 The last run took 762 s on ten shared cores, and checked 1,607,660 versions, of which 278,377 had a fault. Of its 142,800 final conflicts, 24.6% cover no fault that the oracle knows; 8,000 schedules before these rules gave 24.0%.
 
-**Missed: 200,000 without a miss on one build.** These runs had one in about 120,000, against one in 20,000 before. The last three are **not fixed**, and each involves a choice:
+**Missed: 200,000 without a miss on one build.** These runs had one in about 120,000, against one in 20,000 before. Of the last three, **two are not fixed**. Each involves a choice:
 
 | Seed | Cause |
 |---|---|
-| 1230038824 | A choice deletes the line break in a split word, after another user has pasted a line behind that break. The word stays split, and the dismissal ends the mark of its second part. `listDivergentText` should also compare `ends` with `screenEnds` |
+| 1230038824 | A choice deletes the line break in a split word, after another user has pasted a line behind that break. The word stays split, and the dismissal ends the mark of its second part. Fixed afterwards: `listDivergentText` now also compares `ends` with `screenEnds` |
 | 1230242944 | A restore brings back the characters that a chosen wording had repeated, and the undo of that choice then leaves them unmarked. `ChosenText` does not link the deletion of a wording to an earlier return |
 | 1230070444 | A user moves the first part of a marked passage, and then chooses its earlier wording. That repeats the other part, which another user deletes meanwhile |
 

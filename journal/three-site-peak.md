@@ -83,3 +83,36 @@ The questions, which one machine cannot answer for lack of disk, cores and a pac
 4. What do single faults, a rolling restart and agents cost at that peak?
 
 The first needs only the coordinators, the sequencers, an archiver, the archive's storage and two machines that import. Gateways and load machines are added for the others.
+
+The layout was that of the second cluster, with SeaweedFS 4.18 on ten machines as the archive and 44 load machines. Between runs I replaced one sequencer, one gateway and 13 load machines for stolen CPU, after leaving out 12 at the start. The noise moved: in each run, some load machine still lost 33 to 57% of its CPU.
+[Performance](../docs/performance.md#three-sites) has the figures, and `bench/results/cluster/0.5.0-*` the reports. Four earlier steady runs [compared collectors](jvm-settings.md#zgc-at-the-three-site-peak); one of them was invalid.
+
+### Import and restore
+
+Four machines imported about 2,400 contracts a second, into 12 to 13 GB on each sequencer. The archiver [fell behind](archive.md#the-archivers-compiler) by up to 9 minutes, and its base copies then ran at about 30 MB/s whatever `--max-rate`, with its machine 59% idle. Four threads that each wait a round trip per page would explain that.
+
+I then killed every node under 40 HTTP editors, and deleted the disks. The first restore [filled its temporary directory](bugs/restore-spills-covered-log.md). With that fix it took 557 s from the new nodes' start: 36 s for the cluster, about 4 minutes to check and read the archive of 57 GB, and the rest to write 7,500 documents a second.
+Each editor's document was a prefix of its 38,983 acknowledged edits; 58 were missing, the oldest 0.34 s before the kill. The 2,004,040 documents were counted, not compared. The later runs used this restored store.
+
+### The peak
+
+| Stage of a keystroke, mean ms | Limit | Seed 410113 | Seed 410115 | On two sites |
+|---|---|---|---|---|
+| The client's link, both ways | 80 | 92 | 88 | 91 |
+| To the owner and back | 0 to 15 | 24 | 22 | 61 |
+| Commit | 16 | 40 | 39 | 96 |
+| The gateway's batching and writes | 1 | 9 | 10 | 15 |
+
+**The target is missed by a factor of two,** and the floor itself, at 209 ms, is just over it. The median is 25 to 35 ms above the floor's, which is mostly batching; with less, the gateways would pass this network's packet limit, where seed 410113 already has them (44,000 packets/s).
+The tail comes from collections, stolen CPU, and the evictions that follow it. Since no layout can keep promise 5 where the floor does not, I did not search for the smallest.
+
+### The lost site, and single faults
+
+The cut itself kept promise 4 this time: its longest pause was 8.7 s, against 10.4. **But two sites do not carry the peak on these cores.** The hot rooms' p99 in the median second went from 271 to 614 ms, and there were episodes of 3 to 10 s, in which edits waited up to 16.4 s.
+The six sequencers were 11 to 41% idle. The busiest spent 0.99 cores on collection, 0.87 on its read threads, which run conflict checks and loads, and 0.53 on its event loop. Nodes logged 67 evictions of sequencers, each counted by up to three of them, and every eviction gives one node the work of two.
+The return copied 169 replicas at about 150 MB/s, and was complete within 6 minutes. **My guess that reconnects were the cause of the last miss was only half right:** 90 s had been too short to show this.
+
+Single faults have the same problem within one cell. A killed sequencer paused edits for 2.2 s, and after a partition healed, one waited 12.3 s. That build also has [a longer replay beside old marks](bugs/new-owner-ends-mark-at-paste.md), whose share I did not measure.
+A rolling restart reached all coordinators, six sequencers and five gateways in its 135 s, with a p99 of 709 ms in the median second. With agents, the cluster took 192,000 keystrokes/s as 124,000 edits, without a lost connection.
+
+What I would try next, in order: twice the sequencers, which the 211 cores of the agents' target allow; no eviction while a cell is already short of a node; and less garbage from conflict checks.
