@@ -460,3 +460,52 @@ Directed requests found:
 | An edit on a version before `historyFrom` gets a conflict that names earlier authors | Open |
 
 Not checked: latency, partitions, cells, audit records, browsers, S3 and unsynced writes.
+
+## Final check of 0.5.0
+
+Model-labelled. A model that wrote none of the product wrote a recorder and a checker from the brief and the manual, with its own Delta composition. It recorded the SDK, the Java client and HTTP callers
+on `cluster start --site-round-trip 15ms --cells 2`: six sequencers and 256 shards, with all nodes and clients on three cores. The faults were unseeded.
+**No run found a lost, duplicated or reordered edit, or a wrong answer. Promise 4 fails for one kind of cut,** and a drain could place two replicas in one site.
+
+| Promise | What the checker requires |
+|---|---|
+| 1, 2 | Each acknowledged insert is in the log once, under its number and between its neighbors. Nothing else is deleted, and no refused edit applies. Deliveries follow the log, copies equal its fold, and reads are linearizable |
+| 3, 4, 5 | With one fault at a time: copies are current 2 s after a pause, each delivery takes at most 10 s, and the steady p99 is under 200 ms |
+| Conflicts | A collision is listed with both wordings until it is dismissed, and never afterwards. Untouched numbers have no mark, and the SDK's marks equal the server's |
+| Suggestions | Rejecting a suggester's suggestions undoes its entries. A concurrent acceptance and rejection leave one of the two texts, or a conflict that stops a freeze |
+| Comments | Each is stored once and keeps its anchor. No other side gets a private one |
+| `historyFrom` | No resume or read shows earlier text, links or authors, and earlier versions get 403 |
+| Tenants, listing, change feed | No other tenant's ID appears, a listing is at most 5 s behind, and a cursor reaches every final state |
+| Holds, freezes, `If-Match`, audit, DOCX | A held document survives a deletion, a frozen log ends at its hash, a conditional edit directly follows its version, an export has an audit record, and it gives equal bytes that import to the same text |
+| Restart, archive | Logs, conflicts, comments, holds and freezes are equal after a kill of every node, and after a restore into a new cluster. `admin verify` passes |
+
+The checker reported each of 21 corruptions, in two records. A fault is a kill, pause or cut of a node or a site, a drain, or an old or empty disk.
+
+| Commit | Faults | Count | Entries | Result |
+|---|---|---|---|---|
+| fda2364b | On delegates, owners and coordinators, while a replica or its site is down | 35 | 12,449 | Passed |
+| 2796908a | Overlapping | 31 | 12,973 | Passed. Its p99 of 247 ms included recoveries, so only runs with single faults judge that since |
+| 6876431a | One at a time, of 19 kinds | 19 | 46,427 | **One delay of 13.4 s.** The other faults took at most 5.6 s, and the p99 was 181 ms |
+| 6876431a | Drains and lost disks, with 1,206 shard copies | 13 | 34,746 | **Nine shards stopped.** After `force-recover`, all 133 reports followed from the new generation or the expired cursor |
+| 8f320b86 | The leading coordinator's site receives nothing | 4 | 6,851 | **Delays of 8.8, 8.6, 19.5 and 9.2 s, and a p99 of 389 ms,** at a load average of about 160 |
+| cae4cb14 | On delegates | 12 | 6,645 | Passed |
+| cae4cb14 | Overlapping | 13 | 4,672 | Passed |
+| d6d07fe9 | A drain beside a restarting sequencer, and then a site's empty disks | 3 | 5,888 | Passed, with a delay of 1.1 s and a p99 of 44 ms |
+| d6d07fe9 | The leading coordinator's site receives nothing | 2 | | Stopped at a deadline, before its check. The sequencers had no coordinator for 3.5 and 4.8 s, at a load average of 35 to 65. The gateways logged **an edit of 14.6 s** in the second cut |
+
+d6d07fe9 has the final code. It differs from cae4cb14 only in the fix of the drain.
+
+- **A site that sends but receives nothing, if it has the leading coordinator.** The others notice after 1.5 s, but the sequencers then had no coordinator for 3.5 to 10.2 s, in seven cuts. No shard fails over meanwhile.
+  The probable cause is that the other two elect that member again, and wait the 4 s of `INIT_LIMIT_TICKS` for it. The simulator has no ZooKeeper, so `SiteTest` cannot show this. **It is not fixed.** The relay cuts bytes, not packets, so a real cut may differ.
+- **[A drain lost a zone](bugs/drain-loses-a-zone.md),** and `admin status` reported a healthy cluster. The directed scenario planned two replicas in one site for 128 shards on cae4cb14, and for none on d6d07fe9.
+
+| Other check | Commit | Result |
+|---|---|---|
+| A rolling upgrade from c90fd4fc with that commit's TypeScript SDK connected, through `raise-level 5` | cae4cb14 | Passed: 5,803 entries, and a delay of at most 337 ms |
+| The same after a kill of every node, so that the new release opens the old one's files | cae4cb14 | Passed: 3,385 entries. In both, a first attempt on 2796908a had wrongly sent `?seq=` to gateways of 0.4.0 |
+| `./lattice test upgrade`; `ReleaseFixtureTest` | 6876431a | Passed; 8 of 8 |
+| The 109 reproductions of earlier testers, with five files adapted to 0.5.0 | 6876431a | 104 passed. Four need releases that are no longer supported. In one, `force-recover` refused to act just after two sequencers had been started on overloaded cores; the cause is not established, and it passed on d6d07fe9 |
+| `cluster start`, `bench hot-room` and `--fault kill-owner`, from a clone and from the archive | 8f320b86, cae4cb14 | All six benchmarks were invalid for generator lag and missed promise 5, at load averages of 60 to 140. Promises 1 to 4 held |
+| The same | d6d07fe9 | `hot-room` passed from both, with a p99 of 22 and 29 ms. `kill-owner` kept promises 1 to 4, but was invalid for generator lag: 627 ms with a p99 of 1,142 ms from the clone, whose cores the other run shared, and 24 ms with a p99 of 104 ms from the archive |
+
+Not checked: the peak load, browsers, TLS, S3, partitions of single nodes, unsynced writes, memory snapshots, restores to a time, returned Word drafts, revocations under faults, erasure from disks, and `.ci/run`.
