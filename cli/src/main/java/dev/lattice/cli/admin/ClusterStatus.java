@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -115,6 +116,7 @@ record ClusterStatus(
         describeShards(cluster, cluster::isUnserved, "unserved").ifPresent(problems::add);
         describeShards(cluster, ShardView::isUnderReplicated, "under-replicated")
                 .ifPresent(problems::add);
+        describeSharedZones(cluster).ifPresent(problems::add);
         return new ClusterStatus(
                 problems.isEmpty(),
                 problems,
@@ -193,6 +195,24 @@ record ClusterStatus(
                 ? Optional.empty()
                 : Optional.of(
                         "%d shards are %s (%s)%s".formatted(shards.size(), adjective, formatShards(shards), cause));
+    }
+
+    /** Describes the shards with several replicas in one zone, although an active sequencer's zone holds none of theirs. */
+    private static Optional<String> describeSharedZones(ClusterView cluster) {
+        Set<String> activeZones = cluster.nodes().values().stream()
+                .filter(node -> node.action() == Action.ACTIVE)
+                .map(node -> node.record().zone())
+                .collect(Collectors.toSet());
+        List<Integer> shards = cluster.findShards(shard -> {
+            Set<String> zones = shard.record().replicas().stream()
+                    .map(nodeId -> cluster.getNode(nodeId).record().zone())
+                    .collect(Collectors.toSet());
+            return zones.size() < shard.record().replicas().size() && !zones.containsAll(activeZones);
+        });
+        return shards.isEmpty()
+                ? Optional.empty()
+                : Optional.of("%d shards have several replicas in one zone (%s), and stop if that zone is lost"
+                        .formatted(shards.size(), formatShards(shards)));
     }
 
     private static boolean isVerifiedReplica(@Nullable NodeView node, ShardView shard) {

@@ -32,6 +32,7 @@ class AdminDecisionsTest {
     private final List<NodeView> nodes = new ArrayList<>();
     private final Map<String, Versioned<ShardRecord>> shards = new TreeMap<>();
     private final Map<String, Versioned<ShardPlan>> plans = new TreeMap<>();
+    private final Map<String, String> zonesByNode = new TreeMap<>();
 
     @Test
     void reportsHealthyClusterWithoutItsRemovedNode() {
@@ -59,6 +60,24 @@ class AdminDecisionsTest {
         addSilentNode("e", Action.ACTIVE);
 
         assertThat(summarizeCluster().unservedShards()).containsExactly(0, 2);
+    }
+
+    @Test
+    void reportsReplicasInOneZoneOnlyIfAnotherZoneIsActive() {
+        addShard("a", "b", "c");
+        zonesByNode.put("b", "a");
+        addLiveNode("a", List.of(0, 1), List.of());
+        addLiveNode("b", List.of(), List.of());
+        addLiveNode("c", List.of(), List.of());
+        addSilentNode("removed", Action.REMOVE);
+        assertThat(summarizeCluster().healthy()).isTrue();
+
+        addShard("a", "c", "d");
+        addLiveNode("d", List.of(), List.of());
+
+        assertThat(summarizeCluster().healthy()).isFalse();
+        assertThat(summarizeCluster().problems())
+                .containsExactly("1 shards have several replicas in one zone (0), and stop if that zone is lost");
     }
 
     @Test
@@ -250,7 +269,8 @@ class AdminDecisionsTest {
                 Map.of(),
                 List.of(),
                 replication);
-        nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
+        String zone = zonesByNode.getOrDefault(nodeId, nodeId);
+        nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, zone, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }
 
     private void addSilentNode(String nodeId, Action action) {
