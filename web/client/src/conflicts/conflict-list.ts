@@ -164,11 +164,7 @@ export class ConflictList {
 
   handleMarks({ seq, marks, removedIds }: MessageOf<"marks">): void {
     this.#state.recentEntries.addReader(this.#advanceMarks);
-    const changed = marks.map(({ hasWordings, ...mark }): Mark => {
-      const previous = hasWordings ? this.#marks.get(mark.id) : undefined;
-      if (!previous?.wordings.length) return { ...mark, seq, wordings: [] };
-      return { ...mark, seq, wordings: previous.wordings, wordingsSeq: previous.wordingsSeq ?? previous.marksSeq };
-    });
+    const changed = marks.map((mark): Mark => ({ ...mark, seq, wordings: [] }));
     this.exchange.handleChanges({ seq, marks: changed, removedIds });
     if (marks.some(({ hasWordings, users }) => hasWordings && users.includes(this.#state.user)))
       this.exchange.requestList();
@@ -209,7 +205,8 @@ export class ConflictList {
         const newUsers = mark.users.filter((other) => !knownUsers.includes(other));
         if (newUsers.length > 0) this.#overlapUsers.set(mark.id, newUsers.findLast((other) => other !== user) ?? user);
       }
-      return { ...mark, marksSeq: seq, offerTimesByText: previous?.offerTimesByText ?? new Map() };
+      const listed = { ...mark, marksSeq: seq, offerTimesByText: previous?.offerTimesByText ?? new Map() };
+      return mark.hasWordings && previous !== undefined ? this.#inheritWordings(listed, previous) : listed;
     });
     for (const id of removedIds ?? [...this.#marks.keys()]) this.#marks.delete(id);
     for (const mark of listedMarks) this.#marks.set(mark.id, mark);
@@ -219,6 +216,14 @@ export class ConflictList {
     }
     for (const { id } of listedMarks) this.#unreportedIds.add(id);
     this.#reportChange();
+  }
+
+  /** Until the next list, `mark` keeps the wordings of its `previous` report, if no entry has changed their passage and it is still the same. */
+  #inheritWordings(mark: ListedMark, previous: ListedMark): ListedMark {
+    if (previous.wordings.length === 0) return mark;
+    for (const report of [mark, previous]) this.#state.recentEntries.advanceItem(report, advanceMark);
+    const { start, end, wordings, wordingsSeq = previous.marksSeq } = previous;
+    return start === mark.start && end === mark.end ? { ...mark, wordings, wordingsSeq } : mark;
   }
 
   /** Wordings that this user's own change hides are not offered. */

@@ -8,6 +8,8 @@ export interface Mark extends Range {
   seq: number;
   readonly users: readonly string[];
   wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
+  /** Whether the owner has wordings that this report omits. */
+  readonly hasWordings?: boolean;
   /** The version of `wordings`, if they are from an earlier report. A choice declares it, so that the owner checks what has happened since. */
   readonly wordingsSeq?: number;
 }

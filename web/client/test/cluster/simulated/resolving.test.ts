@@ -168,6 +168,20 @@ it.for([
   expect({ text, isMarked: marks.length > 0 }).toEqual({ text: "Pay 500 now.\nEnd\n", isMarked: options.isMarked });
 });
 
+it("offers no earlier wording that would repeat a part of the passage which a move has left behind", async () => {
+  const scenario = await Scenario.open("Terms\nWe pay\nnow\n", { latencyMillis: 700 });
+  await scenario.mergeOffline("pay[\n|]", "[now|all fees soon]");
+  await scenario.settle();
+  const { alice } = scenario;
+  const listWordings = () => alice.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));
+  expect(listWordings()).toContain("pay\nall fees soon");
+  const offered: string[] = [];
+  alice.on("conflicts", () => offered.push(...listWordings()));
+  await scenario.runSteps(["alice cut [We payall]", "alice paste fees []soon"], []);
+  expect(alice.getText()).toBe("Terms\n fees We payallsoon\n");
+  expect(new Set(offered)).toEqual(new Set(["paynow"]));
+});
+
 it("one entry keeps all conflicts", async () => {
   const scenario = await Scenario.open("Pay 250 within 30 days.\n");
   await scenario.mergeOffline(["[250|500]", "[30|60] days"], ["[250|300]", "[30|90] days"]);

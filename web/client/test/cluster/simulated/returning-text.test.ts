@@ -1,5 +1,5 @@
 // Text that a choice, a paste, an undo or a restore inserts again, beside changes that its author has not seen.
-import { expect, it } from "vitest";
+import { describe, expect, it } from "vitest";
 import { Delta } from "../../../src/delta/delta.js";
 import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
 
@@ -359,6 +359,36 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
   const scenario = await Scenario.open(text);
   await scenario.runSteps(...steps);
   await scenario.expectMark(passage);
+});
+
+const CUT_CONFLICT = listMergeSteps(["alice cut [valid]"], "bob [|in]valid");
+
+describe.for(["[invalid|]", "strike [invalid]"])(
+  "a paste repeats a wording that gets the concurrent change %s",
+  (change) => {
+    it.for<[order: string, steps: Steps]>([
+      ["choice, change, paste", ["alice choose invalid", ...listMergeSteps(["alice paste End[]"], `bob ${change}`)]],
+      [
+        "choice, paste, change",
+        ["alice choose invalid", ["bob disconnect", `bob ${change}`, "alice paste End[]"], "bob reconnect"],
+      ],
+      [
+        "paste, choice, change",
+        [["bob disconnect", "bob choose invalid", `bob ${change}`, "alice paste End[]"], "bob reconnect"],
+      ],
+    ])("and is marked in the log order %s", async ([, steps]) => {
+      const scenario = await Scenario.open(TEXT.replace("End", `${"Other terms apply.\n".repeat(20)}End`));
+      await scenario.runSteps(...CUT_CONFLICT, ...steps);
+      await scenario.expectMark("Endvalid");
+    });
+  },
+);
+
+it("marks restored text that a choice had repeated, once that choice is undone", async () => {
+  const scenario = await Scenario.open("It is valid\nx now\n");
+  await scenario.mergeOffline("valid[\n|]", "[valid|binding]");
+  await scenario.runSteps("bob choose validx", "carol restore 1", "bob undo");
+  await scenario.expectMark("valid");
 });
 
 it("marks a chosen word that an HTTP caller has concurrently deleted", async () => {

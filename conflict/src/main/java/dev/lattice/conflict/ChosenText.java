@@ -12,9 +12,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class disputes it if another
- * client concurrently deletes or formats such characters, or if they have returned since it was offered. It disputes those characters if they
- * return concurrently with the choice, or with a deletion of the wording.
+ * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class gives it {@link WordingLinks} to
+ * such characters once they return, or are deleted or formatted late. It disputes the later copy if both can be present without its user's knowledge.
  */
 final class ChosenText {
     /** Inserts and moves can have separated a wording by this much from the character that followed its deleted text. */
@@ -25,6 +24,7 @@ final class ChosenText {
 
     private final Window window;
     private final Disputes disputes;
+    private final WordingLinks links;
 
     /** The choices that have inserted text in place of a character, or near it. */
     private final IdMap<HunkList> choices;
@@ -32,19 +32,16 @@ final class ChosenText {
     /** The hunks that have deleted or formatted text before a character, after another entry had deleted it. */
     private final IdMap<HunkList> repeatedDeletions;
 
-    /** For a chosen character, those of the {@link #repeatedDeletions} that count as its own. */
-    private final IdMap<HunkList> wordingDeletions;
-
     /** The hunks that have brought back text which was deleted before a character. */
     private final IdMap<HunkList> returns;
 
-    ChosenText(Window window, Disputes disputes) {
+    ChosenText(Window window, Disputes disputes, WordingLinks links) {
+        this.links = links;
         this.window = window;
         this.disputes = disputes;
         choices = new IdMap<>(window.work);
         returns = new IdMap<>(window.work);
         repeatedDeletions = new IdMap<>(window.work);
-        wordingDeletions = new IdMap<>(window.work);
     }
 
     /** Records {@code hunk}, and adds its disputes if it {@code isChecked}. */
@@ -55,10 +52,11 @@ final class ChosenText {
         } else if (edit.conflictId != Edit.NO_CHOICE && !hunk.inserted.isEmpty()) {
             addChoice(hunk, isChecked);
         }
-        if (!(hunk.removed.isEmpty() && hunk.formatted.isEmpty())
-                && !edit.isRepair()
-                && hunk.action.seenSeq() < edit.foreignSeq) {
-            addDeletion(hunk, isChecked);
+        if (!hunk.listChanged().isEmpty() && !edit.isRepair() && hunk.action.seenSeq() < edit.foreignSeq) {
+            addDeletion(hunk);
+        }
+        if (isChecked) {
+            links.checkHunk(hunk);
         }
     }
 
@@ -86,7 +84,7 @@ final class ChosenText {
         addToLists(choices, nearby, choice);
         for (Hunk deletion : listHunks(repeatedDeletions, nearby, choice.action.seenSeq())) {
             if (hasMissed(choice, deletion.getEdit())) {
-                addWordingDeletion(choice, deletion, isChecked);
+                links.addLink(choice.inserted, deletion.listChanged());
             }
         }
         Edit edit = choice.getEdit();
@@ -100,11 +98,14 @@ final class ChosenText {
             addDispute(choice.inserted, choice, choice);
         }
         // A move that the user has seen matters only if it took text from the passage.
-        Set<Hunk> pastes = listHunks(returns, isChecked ? passage : IdList.EMPTY, edit.marksSeq);
-        listHunks(returns, isChecked ? nearby : IdList.EMPTY, choice.action.seenSeq()).stream()
+        Set<Hunk> pastes = listHunks(returns, passage, edit.marksSeq);
+        listHunks(returns, nearby, choice.action.seenSeq()).stream()
                 .filter(paste -> hasMissed(choice, paste.getEdit()))
                 .forEach(pastes::add);
-        pastes.forEach(paste -> addDispute(choice.inserted, choice, paste));
+        for (Hunk paste : pastes) {
+            links.addLink(choice.inserted, paste.inserted);
+            addDispute(isChecked ? choice.inserted : IdList.EMPTY, choice, paste);
+        }
     }
 
     /** Returns the text from {@code index} through its first saved character. Pending keys can precede that. */
@@ -118,8 +119,8 @@ final class ChosenText {
         return following.slice(0, pendingCount + 1);
     }
 
-    private void addDeletion(Hunk deletion, boolean isChecked) {
-        List<Removal> earlier = listRemovals(deletion.removed.concat(deletion.formatted));
+    private void addDeletion(Hunk deletion) {
+        List<Removal> earlier = listRemovals(deletion.listChanged());
         // Two choices that delete the same characters collide there, and may be equal.
         earlier.removeIf(removal -> !removal.isAbsent()
                 || removal.seq() >= deletion.getEdit().seq
@@ -132,46 +133,24 @@ final class ChosenText {
         });
         for (Hunk choice : laterChoices) {
             if (hasMissed(deletion, choice.getEdit())) {
-                addWordingDeletion(choice, deletion, isChecked);
+                links.addLink(choice.inserted, deletion.listChanged());
             }
         }
-    }
-
-    private void addWordingDeletion(Hunk choice, Hunk deletion, boolean isChecked) {
-        addToLists(wordingDeletions, choice.inserted, deletion);
-        addDispute(isChecked ? choice.inserted : IdList.EMPTY, choice, deletion);
     }
 
     private void addReturn(Hunk hunk, boolean isChecked) {
         Set<Hunk> laterChoices = new LinkedHashSet<>();
         visitSuccessors(listRemovals(hunk.inserted), (removal, successor) -> {
             addToLists(returns, successor, hunk);
-            laterChoices.addAll(listHunks(
-                    choices, isChecked ? successor : IdList.EMPTY, Math.min(removal.seq(), hunk.action.seenSeq())));
+            // The choice itself can have deleted the text.
+            laterChoices.addAll(listHunks(choices, successor, Math.min(removal.seq() - 1, hunk.action.seenSeq())));
         });
         for (Hunk choice : laterChoices) {
-            if (hasMissed(hunk, choice.getEdit())) {
+            links.addLink(choice.inserted, hunk.inserted);
+            if (isChecked && hasMissed(hunk, choice.getEdit())) {
                 addDispute(hunk.inserted, choice, hunk);
             }
-            checkDeletedWording(hunk, choice);
         }
-        for (Hunk deletion :
-                listHunks(wordingDeletions, isChecked ? hunk.inserted : IdList.EMPTY, hunk.action.seenSeq())) {
-            if (hasMissed(hunk, deletion.getEdit())) {
-                addDispute(hunk.inserted, hunk, deletion);
-            }
-        }
-    }
-
-    private void checkDeletedWording(Hunk hunk, Hunk choice) {
-        window.removals.visitRuns(choice.inserted, (startId, endId, removal) -> {
-            Edit deletion = removal == null || !removal.isAbsent() ? null : window.getEdit(removal.seq());
-            if (deletion != null && !deletion.isRepair() && hasMissed(hunk, deletion)) {
-                List<Party> others = List.of(Party.fromUser(deletion.client.user()));
-                disputes.addDispute(
-                        hunk.inserted, LOST_CHANGE, false, Party.mergeParties(List.of(hunk.toParty()), others));
-            }
-        });
     }
 
     /** Returns the last deletions of {@code ids}, oldest first. */

@@ -49,6 +49,7 @@ final class EditChecker {
     private final SuggestionRules suggestions;
     private final CollisionRules rules;
     private final Dismissals dismissals;
+    private final WordingLinks wordingLinks;
     private final DistantEdits distantEdits;
     private long textLength;
 
@@ -65,7 +66,8 @@ final class EditChecker {
         suggestions = new SuggestionRules(window);
         rules = new CollisionRules(window, disputes, suggestions);
         dismissals = new Dismissals(window, disputes);
-        chosenText = new ChosenText(window, disputes);
+        wordingLinks = new WordingLinks(window, disputes, touches);
+        chosenText = new ChosenText(window, disputes, wordingLinks);
         distantEdits = new DistantEdits(window, touches);
     }
 
@@ -197,10 +199,11 @@ final class EditChecker {
         return actions.readAction(edit, declaration);
     }
 
-    /** Returns whether the head entry, which collides with none, may end a fault or delete the original of a stale copy. */
+    /** Returns whether the head entry, which collides with none, may end a fault, delete the original of a stale copy, or change linked text. */
     private boolean mayChangeDispute(Action action) {
         boolean isDisputed =
-                !disputes.staleCopies.isEmpty() && !action.removed().isEmpty();
+                (!disputes.staleCopies.isEmpty() && !action.removed().isEmpty())
+                        || wordingLinks.changesLinkedText(action);
         for (Change change : disputes.isEmpty() ? List.<Change>of() : action.changes()) {
             isDisputed = isDisputed
                     || disputes.runs.hasValue(

@@ -67,6 +67,11 @@ final class Hunk {
         return action.edit();
     }
 
+    /** Returns what it deletes or formats. */
+    IdList listChanged() {
+        return removed.concat(formatted);
+    }
+
     IdList listTouched() {
         return new IdList.Builder()
                 .addAll(removed)
