@@ -4,21 +4,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.jute.Record;
-import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.SyncRequestProcessor;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
-import org.apache.zookeeper.txn.TxnDigest;
-import org.apache.zookeeper.txn.TxnHeader;
 import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a ZooKeeper server in this process. */
 final class EmbeddedZooKeeper {
@@ -36,9 +33,14 @@ final class EmbeddedZooKeeper {
 
     private final AtomicBoolean resigned = new AtomicBoolean();
     private final QuorumPeer peer;
-    private final ZKDatabase database;
+    private final MemberDatabase database;
+    private final ServerThreads threads;
+    private volatile @Nullable ZooKeeperServer lastLeaderServer;
 
-    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory) throws IOException {
+    /** Call on a thread of {@code threads}. */
+    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory, ServerThreads threads)
+            throws IOException {
+        this.threads = threads;
         configureProcess();
         boolean secure = ensemble.credentials() != null;
         if (ensemble.credentials() != null) {
@@ -68,8 +70,17 @@ final class EmbeddedZooKeeper {
                         connections) {
                     @Override
                     protected Election makeLEStrategy() {
+                        database.discardUnloggedChanges();
                         abstainIfResigned();
                         return super.makeLEStrategy();
+                    }
+
+                    @Override
+                    protected synchronized void setLeader(Leader leader) {
+                        super.setLeader(leader);
+                        if (leader != null) {
+                            lastLeaderServer = getActiveServer();
+                        }
                     }
 
                     @Override
@@ -86,7 +97,7 @@ final class EmbeddedZooKeeper {
                 };
         peer.getTxnFactory().close();
         peer.setTxnFactory(files);
-        database = createDatabase(peer);
+        database = new MemberDatabase(files, threads, () -> peer.getSyncMode() == QuorumPeer.SyncMode.SNAP);
         peer.setZKDatabase(database);
         peer.setSslQuorum(secure);
         peer.setMultiAddressEnabled(false);
@@ -172,20 +183,12 @@ final class EmbeddedZooKeeper {
     void stop() throws InterruptedException {
         peer.shutdown();
         peer.join();
-    }
-
-    /**
-     * A leader writes while it sends its tree, so the copy already has some of the transactions that follow it. Their digests
-     * cannot match until all are applied, and the first later transaction checks the result.
-     */
-    private static ZKDatabase createDatabase(QuorumPeer peer) {
-        return new ZKDatabase(peer.getTxnFactory()) {
-            @Override
-            public ProcessTxnResult processTxn(TxnHeader header, Record transaction, TxnDigest digest) {
-                boolean isCopying = peer.getSyncMode() == QuorumPeer.SyncMode.SNAP;
-                return super.processTxn(header, transaction, isCopying ? null : digest);
-            }
-        };
+        // A leader shuts down only once, which may have been just before it started its server.
+        ZooKeeperServer leaderServer = lastLeaderServer;
+        if (leaderServer != null) {
+            leaderServer.shutdown();
+        }
+        threads.joinWriters();
     }
 
     private void abstainIfResigned() {

@@ -54,7 +54,8 @@ final class MemberSupervisor implements AutoCloseable {
     private final ScheduledExecutorService monitorExecutor =
             Executors.newScheduledThreadPool(2, new DefaultThreadFactory("coordinator-monitor", true));
     private final EventLoop loop;
-    private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
+    private final ServerThreads threads = new ServerThreads();
+    private final Thread thread = threads.createThread(this::runUntilClosed, "coordinator-supervisor");
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     private volatile Ensemble ensemble;
     private volatile MemberReport report;
@@ -198,7 +199,7 @@ final class MemberSupervisor implements AutoCloseable {
             } else if (!tryBeginElection(reports)) {
                 return;
             }
-            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
+            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), threads);
         }
     }
 
@@ -268,7 +269,7 @@ final class MemberSupervisor implements AutoCloseable {
                         members.get());
                 ensemble = new Ensemble(members.get(), ensemble.credentials());
                 server.stop();
-                server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
+                server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), threads);
                 setReport(State.ELECTING, null, "a member has a new address");
             }
         }
