@@ -379,6 +379,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [storage-6](storage-6.md) | After a coordinator restarted from a snapshot, moves were undone and the sequencers deleted every replica |
 | [successive-copies-end-late](successive-copies-end-late.md) | several drains in a row missed the simulator's timeout for a repair |
 | [tab-claims-live-record](tab-claims-live-record.md) | another tab claimed a live tab's record, and its offline session was not saved |
+| [term-ends-during-commit](term-ends-during-commit.md) | a coordinator failed to stop, or kept an old value, when its term ended during a commit |
 | [text-input-across-lines](text-input-across-lines.md) | text from an input method was saved wrongly over several paragraphs |
 | [third-user-choice-ends-two-conflicts](third-user-choice-ends-two-conflicts.md) | a third user's choice also ended another conflict on the same range |
 | [timely-letters-unmarked](timely-letters-unmarked.md) | simultaneous changes to one word stayed unmarked without an SDK |
