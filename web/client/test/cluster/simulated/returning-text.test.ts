@@ -355,11 +355,60 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
     ["alice [End|]", "alice days.\n[|Fees ]", ["bob Fees[|!]", "alice Fees [|are due]"]],
     "are",
   ],
+  [
+    "the space that a second undo leaves, while another user keeps the version between both",
+    "Pay now\n",
+    [
+      "alice [|it is ]now",
+      "bob [is now|]",
+      "alice undo",
+      "alice redo",
+      ["bob disconnect", "bob keep", "alice undo"],
+      "bob reconnect",
+    ],
+    "y ",
+  ],
+  [
+    "an undo between another user's key and its own earlier key, which has been moved",
+    "Payit\nEnd\n",
+    [
+      "bob Pay[| ]it",
+      ["alice cut [Pay it]", "alice paste End[]"],
+      "bob Pay [| ]it",
+      ["alice [|w]it", "bob wait 500", "bob undo"],
+    ],
+    "y w",
+  ],
 ])("marks %s", async ([, text, steps, passage]) => {
   const scenario = await Scenario.open(text);
   await scenario.runSteps(...steps);
   await scenario.expectMark(passage);
 });
+
+it.for<[name: string, change: string, pendingChange: string, cut: string, steps: Steps, passage: string]>([
+  ["line end", "[unlawful |]", "[here|]", "is ", [], "End is "],
+  ["phrase", "[|now ]unlawful", "[unlawful|due]", "now due", ["carol [now|then] due"], "du"],
+])(
+  "marks a pasted %s that was merged only on the screen of its cut",
+  async ([, change, pendingChange, cut, steps, passage]) => {
+    const scenario = await Scenario.open("It is unlawful here\nEnd \n", { latencyMillis: 700 });
+    // Bob cuts after the change has arrived, and before its undo or the acknowledgement of his pending change has.
+    await scenario.runSteps(
+      [
+        `alice ${change}`,
+        "alice wait 1200",
+        "alice undo",
+        "bob wait 100",
+        `bob ${pendingChange}`,
+        "bob wait 300",
+        `bob cut [${cut}]`,
+      ],
+      "bob paste End []",
+      ...steps,
+    );
+    await scenario.expectMark(passage);
+  },
+);
 
 const CUT_CONFLICT = listMergeSteps(["alice cut [valid]"], "bob [|in]valid");
 

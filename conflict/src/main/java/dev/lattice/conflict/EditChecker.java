@@ -7,7 +7,6 @@ import dev.lattice.conflict.Identities.Repetition;
 import dev.lattice.conflict.Repairs.Duplicate;
 import dev.lattice.conflict.Touches.Collisions;
 import dev.lattice.protocol.Declaration;
-import dev.lattice.protocol.Declaration.Address;
 import dev.lattice.protocol.Declaration.Range;
 import dev.lattice.protocol.Declaration.References;
 import dev.lattice.protocol.Declaration.Source;
@@ -158,7 +157,7 @@ final class EditChecker {
             disputes.endedFaults.restoreFaults(edit, sources, disputes);
             RestoreClientId.parseClientId(logged.clientId())
                     .ifPresent(restore -> disputes.endedFaults.restoreVersionFaults(edit, restore.seq(), disputes));
-            disputeJunctions(action.action(), sources);
+            new SourceJunctions(window, disputes).addDisputes(action.action(), sources);
             dismissals.removeFaultless(edit.changes, reach);
         }
     }
@@ -411,47 +410,6 @@ final class EditChecker {
     private List<Party> listParties(Hunk hunk, long id) {
         Hunk other = window.findInsertion(id);
         return Party.mergeParties(List.of(hunk.toParty()), other == null ? List.of() : List.of(other.toParty()));
-    }
-
-    /** Disputes where two sources meet because another client has concurrently deleted the text between them. */
-    private void disputeJunctions(Action action, List<Source> sources) {
-        Edit edit = action.edit();
-        for (int index = 1; index < sources.size() && !window.isOverBudget(); index++) {
-            Address left = sources.get(index - 1).address();
-            Address right = sources.get(index).address();
-            int offset = sources.get(index).insertOffset();
-            int gapStart = left.index() + left.length();
-            if (left.seq() != right.seq()
-                    || left.clientSeq() != right.clientSeq()
-                    || gapStart >= right.index()
-                    || sources.get(index - 1).insertOffset() + left.length() != offset
-                    || offset < 1
-                    || offset >= edit.inserted.getLength()) {
-                continue;
-            }
-            IdList junction = edit.inserted.slice(offset - 1, offset + 1);
-            window.work.addUnits(edit.inserted.getRunCount() / 16);
-            Hunk hunk = edit.findInsertion(junction.getFirstId(), window.work);
-            IdList gap = hunk == null || hunk != edit.findInsertion(junction.getLastId(), window.work)
-                    ? null
-                    : window.resolveAddress(
-                            new Address(
-                                    left.seq(), left.clientSeq(), left.clientId(), gapStart, right.index() - gapStart),
-                            edit.client);
-            window.removals.visitRuns(gap == null ? IdList.EMPTY : gap, (startId, endId, removal) -> {
-                Edit deletion = removal == null ? null : window.getEdit(removal.seq());
-                if (hunk != null
-                        && deletion != null
-                        && deletion.client != edit.client
-                        && deletion.seq > action.seenSeq()) {
-                    disputes.addDispute(
-                            junction,
-                            Dispute.UNWRITTEN_TRIPLE | Dispute.UNWRITTEN_WORD,
-                            false,
-                            List.of(hunk.toParty(), Party.fromUser(deletion.client.user())));
-                }
-            });
-        }
     }
 
     /** Disputes what the client has marked, and returning text whose earlier disputes are unknown. */

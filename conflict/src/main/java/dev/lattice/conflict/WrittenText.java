@@ -81,9 +81,18 @@ final class WrittenText {
                         fragment.marked().subtract(edit.inserted),
                         isWord ? Dispute.UNWRITTEN_WORD : Dispute.UNWRITTEN_TRIPLE | Dispute.LATE_TRIPLE,
                         dispute -> dispute.seq() <= lastSeq);
+                renewFault(fragment, parties);
             }
         }
         return hasFault;
+    }
+
+    /** A fault that an undo has not ended may be that of the {@code fragment} that it brings back, which no earlier dismissal has accepted. */
+    private void renewFault(Fragment fragment, List<Party> parties) {
+        IdList marked = hunk.action.isUndo() ? fragment.marked().subtract(hunk.getEdit().inserted) : IdList.EMPTY;
+        if (disputes.runs.hasValue(marked, dispute -> (dispute.faults() & fragment.fault()) != 0)) {
+            disputes.addDispute(marked, fragment.fault(), fragment.isSeparator(), parties);
+        }
     }
 
     private boolean isOwnTriple(Fragment fragment) {
@@ -206,8 +215,9 @@ final class WrittenText {
     }
 
     private boolean followsOwnKey() {
-        Edit origin = window.findEdit(Window.getOriginSeq(hunk.screenEnds.getFirstId()));
-        return origin != null && origin.isTyping && origin.client == hunk.getEdit().client;
+        long leftId = hunk.screenEnds.getFirstId();
+        Edit origin = window.findEdit(Window.getOriginSeq(leftId));
+        return origin != null && origin.isTyping && origin.client == hunk.getEdit().client && !hasMoved(leftId, origin);
     }
 
     private IdList removeUnseenKeys(IdList ids, Action action, boolean includesLateKeys) {
