@@ -3,7 +3,6 @@ package dev.lattice.coordination.zookeeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.SyncRequestProcessor;
@@ -28,19 +27,22 @@ final class EmbeddedZooKeeper {
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int MAX_CONNECTIONS_PER_HOST = 2_000;
 
-    /** The time that the others get for an election without a leader that has resigned. */
-    private static final long ABSTENTION_MILLIS = 2_000;
-
-    private final AtomicBoolean resigned = new AtomicBoolean();
+    private final ElectionAbstention abstention;
     private final QuorumPeer peer;
     private final MemberDatabase database;
     private final ServerThreads threads;
     private volatile @Nullable ZooKeeperServer lastLeaderServer;
 
     /** Call on a thread of {@code threads}. */
-    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory, ServerThreads threads)
+    EmbeddedZooKeeper(
+            Ensemble ensemble,
+            MemberAddress self,
+            Path databaseDirectory,
+            ServerThreads threads,
+            ElectionAbstention abstention)
             throws IOException {
         this.threads = threads;
+        this.abstention = abstention;
         configureProcess();
         boolean secure = ensemble.credentials() != null;
         if (ensemble.credentials() != null) {
@@ -71,7 +73,7 @@ final class EmbeddedZooKeeper {
                     @Override
                     protected Election makeLEStrategy() {
                         database.discardUnloggedChanges();
-                        abstainIfResigned();
+                        abstention.waitUntilEligible();
                         return super.makeLEStrategy();
                     }
 
@@ -174,7 +176,7 @@ final class EmbeddedZooKeeper {
     void resignLeadership() {
         ZooKeeperServer server = peer.getActiveServer();
         if (server != null) {
-            resigned.set(true);
+            abstention.recordResignation();
             server.shutdown();
         }
     }
@@ -189,16 +191,6 @@ final class EmbeddedZooKeeper {
             leaderServer.shutdown();
         }
         threads.joinWriters();
-    }
-
-    private void abstainIfResigned() {
-        if (resigned.getAndSet(false)) {
-            try {
-                Thread.sleep(ABSTENTION_MILLIS);
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-            }
-        }
     }
 
     private static long getServerId(Ensemble ensemble, MemberAddress member) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * commit that one replica lacks waits for the leader, and for the member that holds the owner's session.
  */
 final class MemberMonitor {
+    /** Shorter than the 1.4 s after which a leader that receives nothing ends its term. */
+    private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final class Probe {
         final LatencyMeter meter = new LatencyMeter();
         boolean pending;
+        long finishNanos;
 
         /** Null if the latest request has failed. */
         @Nullable
@@ -68,6 +73,17 @@ final class MemberMonitor {
         return slowMembers;
     }
 
+    /** Returns whether this member and those that have answered it recently are a majority. */
+    synchronized boolean isMajorityReachable() {
+        long nowNanos = getNanoTime.getAsLong();
+        long reachableCount = probes.entrySet().stream()
+                .filter(entry -> entry.getKey().equals(self)
+                        || (entry.getValue().report != null
+                                && nowNanos - entry.getValue().finishNanos < MAX_REPORT_AGE_NANOS))
+                .count();
+        return 2 * reachableCount > probes.size();
+    }
+
     synchronized boolean isDegraded() {
         return isSlowForMajority() || isAtEndOfSlowLink();
     }
@@ -110,7 +126,8 @@ final class MemberMonitor {
     }
 
     private synchronized void finishProbe(Probe probe, Optional<MemberReport> report) {
-        probe.meter.recordReply(getNanoTime.getAsLong());
+        probe.finishNanos = getNanoTime.getAsLong();
+        probe.meter.recordReply(probe.finishNanos);
         probe.pending = false;
         probe.report = report.orElse(null);
     }

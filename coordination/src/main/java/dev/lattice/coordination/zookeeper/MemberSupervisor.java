@@ -199,7 +199,7 @@ final class MemberSupervisor implements AutoCloseable {
             } else if (!tryBeginElection(reports)) {
                 return;
             }
-            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), threads);
+            server = startServer();
         }
     }
 
@@ -269,10 +269,15 @@ final class MemberSupervisor implements AutoCloseable {
                         members.get());
                 ensemble = new Ensemble(members.get(), ensemble.credentials());
                 server.stop();
-                server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), threads);
+                server = startServer();
                 setReport(State.ELECTING, null, "a member has a new address");
             }
         }
+    }
+
+    private EmbeddedZooKeeper startServer() throws IOException {
+        var abstention = new ElectionAbstention(monitor::isMajorityReachable, System::nanoTime);
+        return new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), threads, abstention);
     }
 
     private void stopServer(EmbeddedZooKeeper runningServer, String reason) throws IOException, InterruptedException {

@@ -66,6 +66,22 @@ class MemberMonitorTest {
         assertThat(findDegradedAfter(2)).isEmpty();
     }
 
+    @Test
+    void majorityIsUnreachableForSilentMembersBeforeTheirTermEnds() {
+        members = Ensemble.parse("a:1,b:1,c:1,d:1,e:1", null).members();
+        monitors = createMonitors();
+        getLatencyMillis = (source, target) -> 1;
+        sampleFor(Duration.ofSeconds(1));
+        assertThat(monitors).allMatch(MemberMonitor::isMajorityReachable);
+
+        getLatencyMillis = (source, target) -> (source < 2) == (target < 2) ? 1 : 2_000;
+        sampleFor(Duration.ofMillis(1_125));
+
+        assertThat(monitors)
+                .extracting(MemberMonitor::isMajorityReachable)
+                .containsExactly(false, false, true, true, true);
+    }
+
     private List<MemberMonitor> createMonitors() {
         return IntStream.range(0, members.size())
                 .mapToObj(index -> new MemberMonitor(
@@ -75,12 +91,16 @@ class MemberMonitorTest {
                 .toList();
     }
 
-    private List<Integer> findDegradedAfter(int seconds) {
-        long endNanos = simulation.getNanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+    private void sampleFor(Duration duration) {
+        long endNanos = simulation.getNanoTime() + duration.toNanos();
         while (simulation.getNanoTime() < endNanos) {
             monitors.forEach(monitor -> monitor.sampleMembers(members));
             simulation.runFor(Duration.ofNanos(OutlierDetector.SAMPLE_INTERVAL_NANOS));
         }
+    }
+
+    private List<Integer> findDegradedAfter(int seconds) {
+        sampleFor(Duration.ofSeconds(seconds));
         return IntStream.range(0, monitors.size())
                 .filter(index -> monitors.get(index).isDegraded())
                 .boxed()
