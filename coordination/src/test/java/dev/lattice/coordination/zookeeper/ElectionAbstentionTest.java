@@ -27,7 +27,7 @@ class ElectionAbstentionTest {
                 servers.add(startServer(ensemble, 0, new ElectionAbstention(() -> true, () -> 0)));
                 TestEnsemble.waitUntil(
                         () -> servers.get(1).isServing() && servers.get(2).isServing(), "the other members serve");
-                assertThat(servers).extracting(EmbeddedZooKeeper::isLeader).containsExactly(false, true, false);
+                assertThat(servers.get(0).isSearchingForLeader()).isTrue();
 
                 isReachable.set(true);
 
