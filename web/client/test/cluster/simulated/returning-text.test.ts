@@ -433,6 +433,18 @@ describe.for(["[invalid|]", "strike [invalid]"])(
   },
 );
 
+it("marks the undo of an offline cut, whose paste another tab has concurrently deleted", async () => {
+  const scenario = await Scenario.open(TEXT);
+  await scenario.runSteps(["alice disconnect", "alice is [|fully ]valid"], "alice cut [fully ]");
+  const otherTab = await scenario.cluster.waitFor(scenario.cluster.openDocument("alice"));
+  const { content, source } = scenario.getTab("alice").clipboard!;
+  void otherTab.submit(content, { undo: "step", source });
+  await scenario.settle();
+  otherTab.undo();
+  await scenario.runSteps([], "alice reconnect", "alice undo");
+  await scenario.expectMark("fully");
+});
+
 it("marks restored text that a choice had repeated, once that choice is undone", async () => {
   const scenario = await Scenario.open("It is valid\nx now\n");
   await scenario.mergeOffline("valid[\n|]", "[valid|binding]");

@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class gives it {@link WordingLinks} to
+ * A chosen wording has new IDs, although it can repeat characters that were deleted at its position. This class gives it {@link IdLinks} to
  * such characters once they return, or are deleted or formatted late. It disputes the later copy if both can be present without its user's knowledge.
  */
 final class ChosenText {
@@ -24,7 +24,7 @@ final class ChosenText {
 
     private final Window window;
     private final Disputes disputes;
-    private final WordingLinks links;
+    private final IdLinks links;
 
     /** The choices that have inserted text in place of a character, or near it. */
     private final IdMap<HunkList> choices;
@@ -35,7 +35,7 @@ final class ChosenText {
     /** The hunks that have brought back text which was deleted before a character. */
     private final IdMap<HunkList> returns;
 
-    ChosenText(Window window, Disputes disputes, WordingLinks links) {
+    ChosenText(Window window, Disputes disputes, IdLinks links) {
         this.links = links;
         this.window = window;
         this.disputes = disputes;

@@ -48,7 +48,7 @@ final class EditChecker {
     private final SuggestionRules suggestions;
     private final CollisionRules rules;
     private final Dismissals dismissals;
-    private final WordingLinks wordingLinks;
+    private final IdLinks links;
     private final DistantEdits distantEdits;
     private long textLength;
 
@@ -65,8 +65,8 @@ final class EditChecker {
         suggestions = new SuggestionRules(window);
         rules = new CollisionRules(window, disputes, suggestions);
         dismissals = new Dismissals(window, disputes);
-        wordingLinks = new WordingLinks(window, disputes, touches);
-        chosenText = new ChosenText(window, disputes, wordingLinks);
+        links = new IdLinks(window, disputes, touches);
+        chosenText = new ChosenText(window, disputes, links);
         distantEdits = new DistantEdits(window, touches);
     }
 
@@ -108,6 +108,7 @@ final class EditChecker {
             suggestions.readFormatChanges(edit);
         }
         window.finishEdit(edit);
+        links.addEdit(edit, identities.unloggedSources);
         boolean isLocal = RecentRanges.isLocal(edit.delta, window.content::getText)
                 && identities.repetitions.isEmpty()
                 && logged.originals().isEmpty();
@@ -201,8 +202,7 @@ final class EditChecker {
     /** Returns whether the head entry, which collides with none, may end a fault, delete the original of a stale copy, or change linked text. */
     private boolean mayChangeDispute(Action action) {
         boolean isDisputed =
-                (!disputes.staleCopies.isEmpty() && !action.removed().isEmpty())
-                        || wordingLinks.changesLinkedText(action);
+                (!disputes.staleCopies.isEmpty() && !action.removed().isEmpty()) || links.changesLinkedText(action);
         for (Change change : disputes.isEmpty() ? List.<Change>of() : action.changes()) {
             isDisputed = isDisputed
                     || disputes.runs.hasValue(

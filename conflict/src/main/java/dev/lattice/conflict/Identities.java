@@ -29,6 +29,9 @@ final class Identities {
     /** The text that has returned from a deletion through {@code forgottenSeq}, or from an edit that is not logged. */
     final IdList.Builder unchecked = new IdList.Builder();
 
+    /** The sources in edits of other tabs that are not logged. */
+    final List<Source> unloggedSources = new ArrayList<>(0);
+
     /** The returning text that each edit with a dismissal had deleted. */
     final Map<Edit, IdList.Builder> undoneChoices = new LinkedHashMap<>();
 
@@ -59,6 +62,7 @@ final class Identities {
                 unresolvedSeq = Math.min(unresolvedSeq, source.address().seq());
             } else if (!source.isCopy() && !source.address().clientId().isEmpty()) {
                 // Another tab has not saved its cut, so the text may be present twice.
+                unloggedSources.add(source);
                 unchecked.addRun(Window.createId(edit.seq, offset), Window.createId(edit.seq, end));
             }
             addNewIds(end);

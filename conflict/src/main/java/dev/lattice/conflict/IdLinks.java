@@ -4,34 +4,65 @@ import static dev.lattice.conflict.Dispute.LOST_CHANGE;
 
 import dev.lattice.conflict.Touches.Collision;
 import dev.lattice.conflict.Touches.Collisions;
+import dev.lattice.protocol.Declaration.Source;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Links a chosen wording with the characters that it may repeat under other IDs. If one hunk inserts either again, and a concurrent one deletes
- * or formats the other, the inserted text is disputed, in any order of the log.
+ * Links text with the characters that it may repeat under other IDs: a chosen wording, or a paste that is logged before its source. If one hunk
+ * inserts either, and a concurrent one deletes or formats the other, the inserted text is disputed, in any order of the log.
  */
-final class WordingLinks {
+final class IdLinks {
     /** A character's links, newest first. Entry {@code seq} has linked it with {@code ids}. */
     private record Link(IdList ids, long seq, @Nullable Link older) {}
 
+    /** {@code ids} repeat the inserted text of an edit from {@code offset}. */
+    private record EarlyPaste(IdList ids, int offset) {}
+
+    private record EditKey(Client client, long clientSeq) {}
+
+    private final Map<EditKey, List<EarlyPaste>> earlyPastesBySource = new HashMap<>();
     private final Window window;
     private final Disputes disputes;
     private final Touches touches;
     private final IdMap<Link> newestLinks;
 
-    WordingLinks(Window window, Disputes disputes, Touches touches) {
+    IdLinks(Window window, Disputes disputes, Touches touches) {
         this.window = window;
         this.disputes = disputes;
         this.touches = touches;
         newestLinks = new IdMap<>(window.work);
     }
 
-    void addLink(IdList wording, IdList originals) {
-        newestLinks.updateRuns(wording, (startId, endId, older) -> new Link(originals, window.getHeadSeq(), older));
-        newestLinks.updateRuns(originals, (startId, endId, older) -> new Link(wording, window.getHeadSeq(), older));
+    void addLink(IdList copies, IdList originals) {
+        newestLinks.updateRuns(copies, (startId, endId, older) -> new Link(originals, window.getHeadSeq(), older));
+        newestLinks.updateRuns(originals, (startId, endId, older) -> new Link(copies, window.getHeadSeq(), older));
+    }
+
+    /** Records the {@code unloggedSources} of the head entry, {@code edit}, and links its text with the earlier pastes of it. */
+    void addEdit(Edit edit, List<Source> unloggedSources) {
+        for (Source source : unloggedSources) {
+            var address = source.address();
+            var key = new EditKey(new Client(edit.client.user(), address.clientId()), address.clientSeq());
+            IdList ids = IdList.fromRun(Window.createId(edit.seq, source.insertOffset()), address.length());
+            earlyPastesBySource
+                    .computeIfAbsent(key, unused -> new ArrayList<>())
+                    .add(new EarlyPaste(ids, address.index()));
+        }
+        List<EarlyPaste> pastes = earlyPastesBySource.isEmpty()
+                ? null
+                : earlyPastesBySource.remove(new EditKey(edit.client, edit.clientSeq));
+        for (EarlyPaste paste : pastes == null ? List.<EarlyPaste>of() : pastes) {
+            if (!window.isOverBudget()) {
+                window.work.addUnits(1 + edit.inserted.getRunCount() / 16);
+                addLink(paste.ids, edit.inserted.slice(paste.offset, paste.offset + paste.ids.getLength()));
+            }
+        }
     }
 
     /** Returns whether {@code action} deletes or formats a linked character. */
