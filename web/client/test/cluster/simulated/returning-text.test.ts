@@ -385,30 +385,37 @@ it.for<[name: string, text: string, steps: Steps, passage: string]>([
   await scenario.expectMark(passage);
 });
 
-it.for<[name: string, change: string, pendingChange: string, cut: string, steps: Steps, passage: string]>([
-  ["line end", "[unlawful |]", "[here|]", "is ", [], "End is "],
-  ["phrase", "[|now ]unlawful", "[unlawful|due]", "now due", ["carol [now|then] due"], "du"],
-])(
-  "marks a pasted %s that was merged only on the screen of its cut",
-  async ([, change, pendingChange, cut, steps, passage]) => {
-    const scenario = await Scenario.open("It is unlawful here\nEnd \n", { latencyMillis: 700 });
-    // Bob cuts after the change has arrived, and before its undo or the acknowledgement of his pending change has.
-    await scenario.runSteps(
-      [
-        `alice ${change}`,
-        "alice wait 1200",
-        "alice undo",
-        "bob wait 100",
-        `bob ${pendingChange}`,
-        "bob wait 300",
-        `bob cut [${cut}]`,
-      ],
-      "bob paste End []",
-      ...steps,
-    );
-    await scenario.expectMark(passage);
+it.for([
+  {
+    name: "line end",
+    changes: ["[unlawful |]", "is [|x]here"],
+    pendingChange: "[unlawful here|]",
+    cut: "is ",
+    steps: [],
+    passage: "End is ",
   },
-);
+  {
+    name: "phrase",
+    changes: ["[|now ]unlawful", "undo"],
+    pendingChange: "[unlawful|due]",
+    cut: "now due",
+    steps: ["carol [now|then] due"],
+    passage: "du",
+  },
+])("marks a pasted $name that was merged only on the screen of its cut", async (options) => {
+  const scenario = await Scenario.open("It is unlawful here\nEnd \n", { latencyMillis: 700 });
+  const [first, second] = options.changes;
+  // Bob cuts after the first change has arrived, and before the second one or his own acknowledgement has.
+  await scenario.runSteps(
+    [
+      ...[`alice ${first}`, "alice wait 1200", `alice ${second}`],
+      ...["bob wait 100", `bob ${options.pendingChange}`, "bob wait 300", `bob cut [${options.cut}]`],
+    ],
+    "bob paste End []",
+    ...options.steps,
+  );
+  await scenario.expectMark(options.passage);
+});
 
 const CUT_CONFLICT = listMergeSteps(["alice cut [valid]"], "bob [|in]valid");
 
