@@ -157,6 +157,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
 | [entry-scans-pending-edit](entry-scans-pending-edit.md) | a copy with 30,000 pending replacements fell behind a busy room |
 | [epoch-begins-twice](epoch-begins-twice.md) | the uncommitted log of a resumed owner's first takeover won over the commits of its second |
+| [figure-without-samples](figure-without-samples.md) | a benchmark reported a figure without samples as 0 ms, and as met |
 | [firefox-ignores-arrow-key](firefox-ignores-arrow-key.md) | Firefox ignores about 1 arrow key in 150 while another user types in the paragraph |
 | [format-confirms-deleted-link](format-confirms-deleted-link.md) | an editor without the history permission confirmed a guess at a deleted link |
 | [format-lost-beside-other-deletion](format-lost-beside-other-deletion.md) | a cut word lost its strikethrough unmarked if the word before it was deleted too |
@@ -443,3 +444,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |
 | [words-land-in-new-last-line](words-land-in-new-last-line.md) | words appended to the last line landed in another user's new paragraph |
+| [zone-without-gateway](zone-without-gateway.md) | a local cluster with sites, two cells and three gateways had none in zone 3 |

@@ -5,6 +5,7 @@ import dev.lattice.loadgen.measure.LatencyTimeline;
 import dev.lattice.loadgen.measure.MachineCounters;
 import dev.lattice.loadgen.measure.RoundTripProbe;
 import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.report.ReportFormatter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -38,10 +39,10 @@ final class ProbeCommand implements Callable<Integer> {
         LatencySummary summary = roundTrips.summarize(second -> true);
         System.out.printf(
                 Locale.ROOT,
-                "; %d bare round trips, p50 %.1f ms, p99 %.1f ms%n",
+                "; %d bare round trips, p50 %s, p99 %s%n",
                 summary.count(),
-                summary.p50Millis(),
-                summary.p99Millis());
+                ReportFormatter.formatFigure(summary.p50Millis(), "ms"),
+                ReportFormatter.formatFigure(summary.p99Millis(), "ms"));
         return 0;
     }
 }

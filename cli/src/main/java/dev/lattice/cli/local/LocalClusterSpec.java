@@ -205,10 +205,14 @@ public record LocalClusterSpec(
         return cellCount == 0 ? "" : "cell-" + ((role.equals("sequencer") ? index / 3 : index) % cellCount + 1);
     }
 
-    /** The gateways and the sequencers of each cell span the zones. */
+    /** The nodes of each role are dealt evenly over the zones, and so are those of each cell. */
     private String getZone(String role, int index) {
-        int zoneIndex = role.equals("gateway") && cellCount > 0 ? index / cellCount + index % cellCount : index;
-        return ZONE_PREFIX + ((zoneCount == 0 ? index : zoneIndex % zoneCount) + 1);
+        if (zoneCount == 0) {
+            return ZONE_PREFIX + (index + 1);
+        }
+        // Without an offset, a cellCount that is a multiple of zoneCount would keep each cell's gateways in one zone.
+        int offset = role.equals("gateway") && cellCount > 0 && cellCount % zoneCount == 0 ? index / cellCount : 0;
+        return ZONE_PREFIX + ((index + offset) % zoneCount + 1);
     }
 
     private static void requireRange(String option, int value, int minimum, int maximum) {

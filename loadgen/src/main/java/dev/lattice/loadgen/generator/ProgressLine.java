@@ -1,5 +1,7 @@
 package dev.lattice.loadgen.generator;
 
+import static dev.lattice.loadgen.report.ReportFormatter.formatMillis;
+
 import dev.lattice.loadgen.measure.LatencySummary;
 import dev.lattice.loadgen.measure.Measurements;
 import dev.lattice.loadgen.workload.DocumentGroup;
@@ -36,14 +38,14 @@ final class ProgressLine {
             LatencySummary latency = summarizeInterval(group.name(), second);
             line.append(String.format(
                     Locale.ROOT,
-                    " | %s %,d/s p50 %.1f p99 %.1f ms",
+                    " | %s %,d/s p50 %s p99 %s ms",
                     group.name(),
                     latency.count() / intervalSeconds,
-                    latency.p50Millis(),
-                    latency.p99Millis()));
+                    formatMillis(latency.p50Millis()),
+                    formatMillis(latency.p99Millis())));
         }
         double lagMillis = summarizeInterval(Measurements.GENERATOR_LAG, second).p99Millis();
-        line.append(String.format(Locale.ROOT, " | lag p99 %.1f ms", lagMillis));
+        line.append(" | lag p99 ").append(formatMillis(lagMillis)).append(" ms");
         return Optional.of(line.toString());
     }
 

@@ -61,6 +61,9 @@ public final class LatencyTimeline {
                 sum.add(histogram);
             }
         }
+        if (sum.getTotalCount() == 0) {
+            return LatencySummary.NOT_MEASURED;
+        }
         return new LatencySummary(
                 sum.getTotalCount(),
                 sum.getMaxValue() < MISSING_VALUE ? 0 : sum.getCountAtValue(MISSING_VALUE),
@@ -70,14 +73,14 @@ public final class LatencyTimeline {
                 convertToMillis(sum.getMaxValue()));
     }
 
-    /** Returns infinity if nothing was recorded. */
+    /** Returns NaN if nothing was recorded. */
     public double findMinMillis() {
-        return convertToMillis(histograms.stream()
+        return histograms.stream()
                 .filter(Objects::nonNull)
                 .filter(histogram -> histogram.getTotalCount() > 0)
-                .mapToLong(Histogram::getMinValue)
+                .mapToDouble(histogram -> convertToMillis(histogram.getMinValue()))
                 .min()
-                .orElse(MISSING_VALUE));
+                .orElse(Double.NaN);
     }
 
     /** Returns a copy that encodes smaller: values are rounded up to one of 2^{@code bits} steps per doubling. */

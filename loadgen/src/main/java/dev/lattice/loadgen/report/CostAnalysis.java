@@ -3,6 +3,7 @@ package dev.lattice.loadgen.report;
 import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.measure.CostSample;
+import dev.lattice.loadgen.measure.LatencySummary;
 import dev.lattice.loadgen.measure.Measurements;
 import dev.lattice.loadgen.report.Report.ClientCost;
 import dev.lattice.loadgen.workload.SdkLoad;
@@ -134,7 +135,7 @@ final class CostAnalysis {
 
     private ClientCost summarizeInterval(String name, int index, CostSample start, CostSample end) {
         int startSecond = workload.warmupSeconds() + index * workload.computeIntervalSeconds();
-        double entryCount = Math.max(1, end.entryCount() - start.entryCount());
+        double entryCount = end.entryCount() > start.entryCount() ? end.entryCount() - start.entryCount() : Double.NaN;
         return new ClientCost(
                 startSecond,
                 end.clientCount(),
@@ -143,13 +144,12 @@ final class CostAnalysis {
                 end.heapBytes() / 1024.0 / end.clientCount(),
                 name.equals(Measurements.BROWSER)
                         ? findPaintP99Millis(startSecond)
-                        : workload.groups().stream()
+                        : LatencySummary.findMeasuredMaximum(workload.groups().stream()
                                 .mapToDouble(group ->
-                                        findP99Millis(Measurements.buildSdkName(group.name(), name), startSecond))
-                                .max()
-                                .orElseThrow());
+                                        findP99Millis(Measurements.buildSdkName(group.name(), name), startSecond))));
     }
 
+    /** Returns NaN unless both the remote and the local paint have samples. */
     private double findPaintP99Millis(int startSecond) {
         return Math.max(
                 findP99Millis(Measurements.REMOTE_PAINT, startSecond),

@@ -24,13 +24,13 @@ public record DashboardSample(int second, Map<Bucket, Double> counts) {
         }
     }
 
-    /** Returns the dashboard's higher p99, of busy or of quiet documents, since {@code start}. It is 0 without reports. */
+    /** Returns the dashboard's higher p99, of busy or of quiet documents, since {@code start}. It is NaN without reports. */
     double computeP99Millis(DashboardSample start) {
         return Stream.of("busy", "quiet")
                 .mapToDouble(documentClass -> computeP99Millis(start, documentClass))
                 .filter(Double::isFinite)
                 .max()
-                .orElse(0);
+                .orElse(Double.NaN);
     }
 
     /** Evaluates the dashboard's query, which interpolates with {@code histogram_quantile}. */

@@ -1,5 +1,7 @@
 package dev.lattice.loadgen.report;
 
+import static dev.lattice.loadgen.measure.LatencySummary.findMeasuredMaximum;
+
 import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.measure.LatencySummary;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -156,11 +159,7 @@ final class LatencyAnalysis {
                         "ms"));
             } else if (fault.kind() == FaultEvent.Kind.ZONE) {
                 targets.addAll(listPauseTargets("Lost zone", fault));
-                targets.add(new TargetResult(
-                        "Lost zone, p99 of the worst of the 20 seconds after its return",
-                        findWorstSecond((int) fault.endSecond(), (int) fault.endSecond() + ZONE_RETURN_SECONDS + 1),
-                        MAX_P99_MILLIS,
-                        "ms"));
+                targets.add(createReturnTarget("Lost zone", fault, (int) fault.endSecond() + ZONE_RETURN_SECONDS + 1));
             } else if (fault.kind() == FaultEvent.Kind.SITE) {
                 targets.addAll(listPauseTargets("Lost site", fault));
                 targets.addAll(listSiteTargets(fault));
@@ -193,18 +192,18 @@ final class LatencyAnalysis {
         }
         int firstSecond = start.second();
         int untilSecond = end.second();
-        double generatorMillis = 0;
+        double generatorMillis = Double.NaN;
         for (boolean isBusy : List.of(false, true)) {
             var deliveries = new LatencyTimeline();
             workload.groups().stream()
                     .filter(group -> (group.typists() * group.keysPerSecond() >= BUSY_EDITS_PER_SECOND) == isBusy)
                     .flatMap(group -> listClassNames(group).stream())
                     .forEach(name -> deliveries.addAll(measurements.getTimeline(name)));
-            generatorMillis = Math.max(
+            generatorMillis = findMeasuredMaximum(DoubleStream.of(
                     generatorMillis,
                     deliveries
                             .summarize(second -> second >= firstSecond && second < untilSecond)
-                            .p99Millis());
+                            .p99Millis()));
         }
         double dashboardMillis = end.computeP99Millis(start);
         return Optional.of(new TargetResult(
@@ -242,17 +241,15 @@ final class LatencyAnalysis {
                     second -> isSteady(second) && second < faults.get(0).startSecond());
             LatencySummary twoSites = timeline.summarize(
                     second -> second >= fault.computeRecoverySecond() && second + 1 <= fault.endSecond());
-            if (threeSites.count() > 0 && twoSites.count() > 0) {
-                targets.add(new TargetResult(
-                        "Lost site, rise of the p99 of %s (%s ms on two sites, %s on three)"
-                                .formatted(
-                                        latencyClass.name(),
-                                        ReportFormatter.formatMillis(twoSites.p99Millis()),
-                                        ReportFormatter.formatMillis(threeSites.p99Millis())),
-                        100 * (twoSites.p99Millis() / threeSites.p99Millis() - 1),
-                        MAX_TWO_SITE_RISE_PERCENT,
-                        "%"));
-            }
+            targets.add(new TargetResult(
+                    "Lost site, rise of the p99 of %s (%s ms on two sites, %s on three)"
+                            .formatted(
+                                    latencyClass.name(),
+                                    ReportFormatter.formatMillis(twoSites.p99Millis()),
+                                    ReportFormatter.formatMillis(threeSites.p99Millis())),
+                    100 * (twoSites.p99Millis() / threeSites.p99Millis() - 1),
+                    MAX_TWO_SITE_RISE_PERCENT,
+                    "%"));
         }
         int returnSecond = (int) fault.endSecond();
         int untilSecond = IntStream.range(returnSecond, workload.computeStopSecond())
@@ -260,24 +257,22 @@ final class LatencyAnalysis {
                         .anyMatch(other -> other.startSecond() > fault.startSecond() && other.affectsSecond(second)))
                 .findFirst()
                 .orElse(workload.computeStopSecond());
-        if (untilSecond > returnSecond) {
-            targets.add(new TargetResult(
-                    "Lost site, p99 of the worst of the %d seconds after its return"
-                            .formatted(untilSecond - returnSecond),
-                    findWorstSecond(returnSecond, untilSecond),
-                    MAX_P99_MILLIS,
-                    "ms"));
-        }
+        targets.add(createReturnTarget("Lost site", fault, untilSecond));
         return targets;
     }
 
-    /** Returns the highest p99 of any class in any one second. */
-    private double findWorstSecond(int startSecond, int untilSecond) {
-        return IntStream.range(startSecond, untilSecond)
-                .mapToDouble(
-                        selected -> findHighest(name -> name, second -> second == selected, LatencySummary::p99Millis))
-                .max()
-                .orElseThrow();
+    /** Takes the highest p99 of any class in any one second, from the end of {@code fault} while typing lasts. */
+    private TargetResult createReturnTarget(String title, FaultEvent fault, int untilSecond) {
+        int[] seconds = IntStream.range((int) fault.endSecond(), untilSecond)
+                .filter(this::isTyping)
+                .toArray();
+        return new TargetResult(
+                "%s, p99 of the worst of the %d seconds of typing after its return".formatted(title, seconds.length),
+                findMeasuredMaximum(IntStream.of(seconds)
+                        .mapToDouble(selected ->
+                                findHighest(name -> name, second -> second == selected, LatencySummary::p99Millis))),
+                MAX_P99_MILLIS,
+                "ms");
     }
 
     double findMinLatencyMillis() {
@@ -285,21 +280,20 @@ final class LatencyAnalysis {
                 .flatMap(
                         latencyClass -> Stream.of(latencyClass.name(), Measurements.buildSaveName(latencyClass.name())))
                 .mapToDouble(name -> measurements.getTimeline(name).findMinMillis())
+                .filter(millis -> !Double.isNaN(millis))
                 .min()
-                .orElseThrow();
+                .orElse(Double.NaN);
     }
 
     private double findHighest(
             UnaryOperator<String> buildTimelineName,
             IntPredicate isIncluded,
             ToDoubleFunction<LatencySummary> getFigure) {
-        return listBoundedClasses().stream()
+        return findMeasuredMaximum(listBoundedClasses().stream()
                 .map(latencyClass -> measurements
                         .getTimeline(buildTimelineName.apply(latencyClass.name()))
                         .summarize(isIncluded))
-                .mapToDouble(getFigure)
-                .max()
-                .orElse(0);
+                .mapToDouble(getFigure));
     }
 
     void checkBounds(Violations violations) {
@@ -360,9 +354,9 @@ final class LatencyAnalysis {
 
     private double findLongestPause(int second) {
         IntPredicate isSelected = candidate -> candidate == second;
-        return Math.max(
+        return findMeasuredMaximum(DoubleStream.of(
                 findHighest(name -> name, isSelected, LatencySummary::maxMillis),
-                findHighest(Measurements::buildSaveName, isSelected, LatencySummary::maxMillis));
+                findHighest(Measurements::buildSaveName, isSelected, LatencySummary::maxMillis)));
     }
 
     private Report.FaultImpact summarizeFault(FaultEvent fault) {
@@ -377,11 +371,9 @@ final class LatencyAnalysis {
                     latencyClass.name(),
                     measurements.getTimeline(latencyClass.name()).summarize(isAffected));
         }
-        double longestPauseMillis = IntStream.range(0, workload.computeStopSecond())
+        double longestPauseMillis = findMeasuredMaximum(IntStream.range(0, workload.computeStopSecond())
                 .filter(isAffected)
-                .mapToDouble(this::findLongestPause)
-                .max()
-                .orElse(0);
+                .mapToDouble(this::findLongestPause));
         return new Report.FaultImpact(fault, longestPauseMillis, classes);
     }
 
@@ -410,7 +402,7 @@ final class LatencyAnalysis {
             int lastSecond = seconds[Math.min(seconds.length, first + INTERVAL_SECONDS) - 1];
             LatencySummary interval = timeline.summarize(
                     second -> second >= startSecond && second <= lastSecond && isIncluded.test(second));
-            if (interval.p99Millis() >= worst.p99Millis()) {
+            if (worst.count() == 0 || interval.p99Millis() >= worst.p99Millis()) {
                 worst = interval;
             }
         }

@@ -64,7 +64,16 @@ public final class ReportFormatter {
         return formatter.text.toString();
     }
 
+    /** Returns {@code value} with its unit, or "not measured" for NaN. */
+    public static String formatFigure(double value, String unit) {
+        return Double.isNaN(value) ? "not measured" : formatMillis(value) + " " + unit;
+    }
+
+    /** Returns "-" for NaN, which stands for a figure without samples. */
     public static String formatMillis(double millis) {
+        if (Double.isNaN(millis)) {
+            return "-";
+        }
         return Double.isInfinite(millis)
                 ? "infinite"
                 : String.format(Locale.ROOT, millis < 1000 ? "%.1f" : "%,.0f", millis);
@@ -155,11 +164,11 @@ public final class ReportFormatter {
         }
         for (Report.FaultImpact impact : report.faults()) {
             appendLine(
-                    "  %6.1f s to %6.1f s  %s: longest pause %s ms; p99 %s",
+                    "  %6.1f s to %6.1f s  %s: longest pause %s; p99 %s",
                     impact.fault().startSecond(),
                     impact.fault().endSecond(),
                     impact.fault().label(),
-                    formatMillis(impact.longestPauseMillis()),
+                    formatFigure(impact.longestPauseMillis(), "ms"),
                     impact.classes().entrySet().stream()
                             .map(entry -> entry.getKey() + " "
                                     + formatMillis(entry.getValue().p99Millis()))
@@ -190,7 +199,9 @@ public final class ReportFormatter {
         if (!report.targets().isEmpty()) {
             appendLine("%nTargets");
         }
-        report.targets().forEach(target -> appendLine("  %-7s %s", target.isMet() ? "met" : "MISSED", target));
+        report.targets()
+                .forEach(target -> appendLine(
+                        "  %-7s %s", target.isMet() ? "met" : target.isMissed() ? "MISSED" : "UNKNOWN", target));
     }
 
     private void appendResources() {
@@ -227,11 +238,11 @@ public final class ReportFormatter {
             return;
         }
         appendLine(
-                "%nSites: %d ms apart, clients at %d ms, %s TLS; fastest keystroke %s ms",
+                "%nSites: %d ms apart, clients at %d ms, %s TLS; fastest keystroke %s",
                 sites.network().siteRoundTripMillis(),
                 sites.network().clientRoundTripMillis(),
                 sites.network().tls() ? "with" : "without",
-                formatMillis(sites.minLatencyMillis()));
+                formatFigure(sites.minLatencyMillis(), "ms"));
         for (SiteUsage.Phase phase : sites.phases()) {
             appendLine("  %6.1f s to %6.1f s  %s", phase.startSecond(), phase.endSecond(), phase.name());
             appendLine(
@@ -248,6 +259,10 @@ public final class ReportFormatter {
     }
 
     private void appendTraffic(String title, SiteUsage.Traffic traffic) {
+        if (Double.isNaN(traffic.lateShare())) {
+            appendLine("    %s: no packets", title);
+            return;
+        }
         appendLine(
                 "    %s: %.2f Mbit/s, %.2f packets per keystroke; relay lag %.2f ms, %.2f%% over %d ms",
                 title,
@@ -299,7 +314,11 @@ public final class ReportFormatter {
                 continue;
             }
             Violations.Failures failures = failuresByCheck.get(check);
-            if (failures == null) {
+            if (failures == null
+                    && check == Check.TARGETS
+                    && !report.targets().stream().allMatch(TargetResult::isMeasured)) {
+                appendLine("  UNKNOWN %s", check.getDescription());
+            } else if (failures == null) {
                 appendLine("  ok      %s", check.getDescription());
             } else {
                 appendLine("  FAILED  %s (%,d times)", check.getDescription(), failures.count());

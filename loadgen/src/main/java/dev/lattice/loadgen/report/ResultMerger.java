@@ -114,7 +114,7 @@ public final class ResultMerger {
             targets.addAll(analysis.compareDashboard(serverUsage.dashboardSamples()));
         }
         targets.stream()
-                .filter(target -> !target.isMet())
+                .filter(TargetResult::isMissed)
                 .forEach(target -> violations.add(Check.TARGETS, target.toString()));
         checkConvergenceTime();
         boolean isComplete = generatorIndexes.size() == plan.generatorCount();
@@ -125,6 +125,9 @@ public final class ResultMerger {
             checkZeroCounters(serverUsage);
         }
         List<String> invalidReasons = listInvalidReasons(analysis);
+        targets.stream()
+                .filter(target -> !target.isMeasured())
+                .forEach(target -> invalidReasons.add("The target '" + target.name() + "' has no samples"));
         Report.Sites sites = serverUsage == null || serverUsage.sites() == null
                 ? null
                 : summarizeSites(serverUsage.sites(), analysis);
@@ -235,10 +238,8 @@ public final class ResultMerger {
 
     private static List<String> listLateRelays(Report.Sites sites) {
         return sites.phases().stream()
-                .filter(phase -> Math.max(
-                                phase.siteTraffic().lateShare(),
-                                phase.clientTraffic().lateShare())
-                        > MAX_LATE_SHARE)
+                .filter(phase -> phase.siteTraffic().lateShare() > MAX_LATE_SHARE
+                        || phase.clientTraffic().lateShare() > MAX_LATE_SHARE)
                 .map(phase -> "The relays sent over 1%% of the packets more than %d ms late in phase='%s'"
                         .formatted(SiteRelay.MAX_LAG_MILLIS, phase.name()))
                 .toList();

@@ -33,7 +33,7 @@ public record SiteUsage(NetworkSpec network, List<Sample> samples) {
             long ownerChangeCount) {}
 
     /**
-     * Both directions of one kind of link.
+     * Both directions of one kind of link. The last two figures are NaN without packets.
      *
      * @param packetsPerKeystroke data packets: each read of a relay, divided into segments
      * @param meanLagMillis how long after its due time a relay wrote a packet
@@ -92,12 +92,11 @@ public record SiteUsage(NetworkSpec network, List<Sample> samples) {
     private static Traffic buildTraffic(String link, Sample start, Sample end, double keystrokesPerSecond) {
         double seconds = end.second() - start.second();
         double packetCount = computeIncrease(buildRelayKey(SiteRelay.PACKETS_METRIC, link), start, end);
-        double divisor = Math.max(1, packetCount);
         return new Traffic(
                 computeIncrease(buildRelayKey(SiteRelay.BYTES_METRIC, link), start, end) * 8 / 1e6 / seconds,
                 packetCount / (keystrokesPerSecond * seconds),
-                computeIncrease(buildRelayKey(SiteRelay.LAG_METRIC, link), start, end) * 1000 / divisor,
-                computeIncrease(buildRelayKey(SiteRelay.LATE_PACKETS_METRIC, link), start, end) / divisor);
+                computeIncrease(buildRelayKey(SiteRelay.LAG_METRIC, link), start, end) * 1000 / packetCount,
+                computeIncrease(buildRelayKey(SiteRelay.LATE_PACKETS_METRIC, link), start, end) / packetCount);
     }
 
     private static double computeIncrease(String counter, Sample start, Sample end) {

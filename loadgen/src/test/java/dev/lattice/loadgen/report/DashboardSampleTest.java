@@ -29,7 +29,7 @@ class DashboardSampleTest {
 
     @Test
     void hasNoP99WithoutReports() {
-        assertThat(EMPTY.computeP99Millis(EMPTY)).isZero();
+        assertThat(EMPTY.computeP99Millis(EMPTY)).isNaN();
     }
 
     private static DashboardSample createSample(List<Integer> keystrokeCounts, List<Integer> stallCounts) {

@@ -23,6 +23,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ResultMergerTest {
     private static final long MILLI = 1_000_000;
@@ -139,6 +141,7 @@ class ResultMergerTest {
     @Test
     void judgesLostSiteByItsLatencyOnTwoSitesAndEverySecondOfItsReturn() {
         var site = new FaultEvent("site", FaultEvent.Kind.SITE, 10, 25);
+        recordLatencies(measurements.getTimeline(Measurements.buildSaveName("hot")), 10, 3900, 1);
         recordLatencies(deliveries, 19, 150, 1000);
         recordLatencies(deliveries, 22, 11, 1000);
         recordLatencies(deliveries, 34, 190, 20);
@@ -150,6 +153,53 @@ class ResultMergerTest {
                 .filteredOn(target -> !target.isMet())
                 .extracting(TargetResult::limit)
                 .containsExactly(20.0, 200.0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ZONE", "SITE"})
+    void reportsReturnAfterTheEndOfTypingAsNotMeasured(FaultEvent.Kind kind) {
+        recordLatencies(measurements.getTimeline(Measurements.buildSaveName("hot")), 10, 10, 1);
+
+        Report report = buildReport(new FaultEvent("lost", kind, 10, STOP_SECOND + 5));
+
+        assertThat(report.targets())
+                .filteredOn(target -> !target.isMet())
+                .singleElement()
+                .asString()
+                .contains("the 0 seconds of typing after its return: not measured");
+        assertThat(report.violations().getFailures()).isEmpty();
+        assertThat(report.verdict()).isEqualTo(Verdict.INVALID);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALL", "ZONE", "SITE"})
+    void reportsNoFigureOfFaultThatStartsAfterTheEndOfTyping(FaultEvent.Kind kind) {
+        Report report = buildReport(new FaultEvent("late", kind, STOP_SECOND + 1, STOP_SECOND + 30));
+
+        assertThat(report.targets()).isNotEmpty().noneMatch(TargetResult::isMeasured);
+        assertThat(ReportFormatter.formatReport(report))
+                .contains("late: longest pause not measured; p99 hot -", "Verdict: INVALID")
+                .doesNotContain("  met ", "MISSED", "NaN");
+    }
+
+    @Test
+    void meetsNoCostTargetOfIntervalWithoutEntriesOrPaints() {
+        Workload workload = new WorkloadBuilder("closing-call-short")
+                .setField("sdk.checksCost", "true")
+                .setField("browser", "true")
+                .build();
+        var costs = new Measurements();
+        costs.addCosts(
+                SdkLoad.SDK,
+                List.of(
+                        new CostSample(1, 0, 0, 0, 0),
+                        new CostSample(1, 100, 1, 100, 0),
+                        new CostSample(1, 100, 1, 100, 0)));
+
+        assertThat(new CostAnalysis(workload, costs).listTargets())
+                .filteredOn(target -> !target.unit().equals("KiB"))
+                .hasSize(3)
+                .noneMatch(TargetResult::isMeasured);
     }
 
     @Test
