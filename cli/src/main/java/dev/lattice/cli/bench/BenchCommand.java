@@ -245,7 +245,7 @@ public final class BenchCommand implements Callable<Integer> {
             int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
             arguments.add(
                     "--threads=" + Objects.requireNonNullElse(threadCount, plan.computeThreadCount(4, coreShare)));
-            generators.startProcesses(arguments);
+            generators.startProcesses(arguments, coreShare);
         }
         return generators;
     }

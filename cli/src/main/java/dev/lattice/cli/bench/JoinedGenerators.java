@@ -18,6 +18,14 @@ import java.util.function.Consumer;
 
 /** Generators in other processes, on any machine, which run {@code bench join}. Typing starts once all are ready. */
 final class JoinedGenerators implements Generators {
+    /** Up to this many cores, the launcher also gives {@code bench} itself conf/generator.jvm. */
+    private static final int MAX_SERIAL_CORE_COUNT = 8;
+
+    /** A child touches this heap at its start, and collects to stay within it. It can grow beyond. */
+    private static final long BASE_HEAP_KIB = 512 << 10;
+
+    private static final long HEAP_KIB_PER_CONNECTION = 128;
+
     private final RunPlan plan;
     private final Path resultDirectory;
     private final Consumer<String> progress;
@@ -37,14 +45,21 @@ final class JoinedGenerators implements Generators {
         server.setSoTimeout((int) RunLink.JOIN_TIMEOUT.toMillis());
     }
 
-    /** Starts all generators as child processes. */
-    void startProcesses(List<String> options) throws IOException {
+    /** Starts all generators as child processes, each of which sizes its JVM for {@code coreCount} cores. */
+    void startProcesses(List<String> options, int coreCount) throws IOException {
         var arguments = new ArrayList<>(List.of("bench", "join", "--leader=localhost:" + server.getLocalPort()));
         arguments.addAll(options);
+        boolean isConcurrent = Runtime.getRuntime().availableProcessors() > MAX_SERIAL_CORE_COUNT;
+        List<String> command = JavaLauncher.createCommand(
+                arguments, isConcurrent ? "concurrent-generator" : "generator", List.of(), null);
+        long heapKib =
+                BASE_HEAP_KIB + HEAP_KIB_PER_CONNECTION * plan.workload().countConnections() / plan.generatorCount();
+        command.add(1, "-XX:ActiveProcessorCount=" + coreCount);
+        if (isConcurrent) {
+            command.addAll(1, List.of("-Xms" + heapKib + "k", "-XX:SoftMaxHeapSize=" + heapKib + "k"));
+        }
         for (int index = 0; index < plan.generatorCount(); index++) {
-            processes.add(new ProcessBuilder(JavaLauncher.createCommand(arguments))
-                    .inheritIO()
-                    .start());
+            processes.add(new ProcessBuilder(command).inheritIO().start());
         }
     }
 
