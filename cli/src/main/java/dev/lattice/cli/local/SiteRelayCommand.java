@@ -30,6 +30,7 @@ final class SiteRelayCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         LocalClusterSpec spec = LocalCluster.open(directory.dataDirectory).getSpec();
         try (var relay = new SiteRelay()) {
+            relay.requestRealTimePriority();
             SiteLayout.listRoutes(spec).forEach(relay::addRoute);
             HttpServer server = HttpServer.create(SiteLayout.getControlAddress(spec, relayIndex), 0);
             server.createContext("/readyz", exchange -> sendResponse(exchange, 200, "ready"));

@@ -61,6 +61,15 @@ public final class SiteRelay implements AutoCloseable {
         clientLoop.setPollInterval(() -> CLIENT_POLL_INTERVAL_NANOS);
     }
 
+    /** Lets the forwarding threads preempt nodes and generators, as a network does not wait for its endpoints' cores. */
+    public void requestRealTimePriority() {
+        siteLoops.submit(RealTimePriority::requestForCurrentThread).syncUninterruptibly();
+        clientLoop
+                .getNettyLoop()
+                .submit(RealTimePriority::requestForCurrentThread)
+                .syncUninterruptibly();
+    }
+
     /** Returns once {@code route.listenAddress()} accepts connections. */
     public void addRoute(Route route) {
         LinkDirection forward = getDirection(route.source(), route.destination(), route.roundTripMillis());
