@@ -452,6 +452,18 @@ it("marks the undo of an offline cut, whose paste another tab has concurrently d
   await scenario.expectMark("fully");
 });
 
+it("marks a merged word in a paste from another tab, after a repair has deleted its original", async () => {
+  const scenario = await Scenario.open("Pay the fee now\nEnd\n");
+  await scenario.mergeOffline("[|un]fee", "fee[|s]");
+  await scenario.runSteps(["alice disconnect", "alice cut [Pay the unfees now\n]"], "bob [Pay|]");
+  const otherTab = await scenario.cluster.waitFor(scenario.cluster.openDocument("alice"));
+  const { content, source } = scenario.getTab("alice").clipboard!;
+  void otherTab.submit(content, { undo: "step", source });
+  await scenario.settle();
+  expect(scenario.carol.getText()).toBe("Pay the unfees now\nEnd\n");
+  await scenario.expectMark("unfees");
+});
+
 it("marks restored text that a choice had repeated, once that choice is undone", async () => {
   const scenario = await Scenario.open("It is valid\nx now\n");
   await scenario.mergeOffline("valid[\n|]", "[valid|binding]");

@@ -171,9 +171,14 @@ final class Disputes {
     }
 
     void inheritDisputes(Repetition repetition) {
+        copyDisputes(runs, repetition, dispute -> true);
+    }
+
+    /** Gives the copy of {@code repetition} the disputes that {@code source} has for its original, if they are {@code isCopied}. */
+    void copyDisputes(IdMap<Dispute> source, Repetition repetition, Predicate<Dispute> isCopied) {
         long offset = repetition.copyStartId() - repetition.startId();
-        runs.visitRuns(repetition.getOriginal(), (startId, endId, dispute) -> {
-            if (dispute != null) {
+        source.visitRuns(repetition.getOriginal(), (startId, endId, dispute) -> {
+            if (dispute != null && isCopied.test(dispute)) {
                 addDispute(
                         IdList.fromRun(startId + offset, (int) (endId - startId)),
                         dispute.faults(),

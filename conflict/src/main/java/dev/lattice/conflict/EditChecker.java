@@ -336,7 +336,10 @@ final class EditChecker {
                 first, LOST_CHANGE, dispute -> dispute.parties().size() > 1 && includesAll(parties, dispute.parties()));
         if (!isOwnCopy) {
             disputes.removeFault(first, ~LOST_CHANGE, dispute -> true);
-            repetitions.forEach(repetition -> disputes.addCopy(repetition, true));
+            for (Repetition repetition : repetitions) {
+                disputes.addCopy(repetition, true);
+                disputes.endedFaults.restoreCopyFaults(repetition, hunk.getEdit().sourceSeq, disputes);
+            }
         }
         disputes.addDispute(duplicate.redundant(), LOST_CHANGE, false, parties);
         if (isOwnCopy) {

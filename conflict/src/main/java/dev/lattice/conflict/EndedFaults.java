@@ -1,5 +1,6 @@
 package dev.lattice.conflict;
 
+import dev.lattice.conflict.Identities.Repetition;
 import dev.lattice.protocol.Declaration.Source;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,6 +115,11 @@ final class EndedFaults {
         }
         restored.forEach(
                 (ids, dispute) -> disputes.addDispute(ids, dispute.faults(), dispute.isSeparator(), dispute.parties()));
+    }
+
+    /** Gives the copy of {@code repetition} the faults that its original had in version {@code seq}. */
+    void restoreCopyFaults(Repetition repetition, long seq, Disputes disputes) {
+        disputes.copyDisputes(runs, repetition, ended -> ended.firstSeq() <= seq && seq < ended.seq());
     }
 
     private void restoreFaults(IdList ids, Predicate<Dispute> isRestored, Disputes disputes) {
