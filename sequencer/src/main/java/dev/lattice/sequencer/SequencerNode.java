@@ -113,7 +113,7 @@ public final class SequencerNode {
                     new KeyedRequests(shards),
                     new ImportQueue(environment.loop(), log::isStoreLagging),
                     metrics);
-            var health = new SequencerHealth(environment, log, directory, shards.getStampClock());
+            var health = new SequencerHealth(environment, settings, log, directory, shards.getStampClock());
             var gateways = new GatewayRoster(environment.loop());
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health, gateways);
             health.setChangeListener(statusReporter::reportChange);

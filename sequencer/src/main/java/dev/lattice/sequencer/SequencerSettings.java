@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
  * @param uploadTimeoutMillis how long the staged parts of an unfinished creation are kept after the latest one, at least;
  *     under one owner they expire within twice this time
+ * @param busyEntriesPerSecond from this rate of commits in its replicas, the node has no capacity to own all of them
  */
 public record SequencerSettings(
         long cacheBytes,
@@ -24,16 +25,23 @@ public record SequencerSettings(
         int maxWaitingEdits,
         long maxWaitingBytes,
         int maxLiveFrameBytes,
-        long uploadTimeoutMillis) {
+        long uploadTimeoutMillis,
+        int busyEntriesPerSecond) {
 
     /** Five times as long as a gateway waits for the answer to a part. */
     private static final long DEFAULT_UPLOAD_TIMEOUT_MILLIS = 300_000;
+
+    /** About half of what saturates an owner. See journal/short-cells.md. */
+    private static final int BUSY_ENTRIES_PER_CORE_SECOND = 2_000;
+
+    /** Further cores add little capacity, since one event loop orders all edits. */
+    private static final int MAX_USED_CORE_COUNT = 4;
 
     /** Suits a heap of 1 GiB or more. */
     public static final SequencerSettings DEFAULT =
             new SequencerSettings(384L << 20, 60_000, 16_384, 50_000, 8192, 128L << 20, 256 << 10);
 
-    /** Takes the default upload timeout. */
+    /** Takes the default upload timeout, and the busy rate of a large machine. */
     public SequencerSettings(
             long cacheBytes,
             long idleTimeoutMillis,
@@ -50,7 +58,8 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                DEFAULT_UPLOAD_TIMEOUT_MILLIS);
+                DEFAULT_UPLOAD_TIMEOUT_MILLIS,
+                MAX_USED_CORE_COUNT * BUSY_ENTRIES_PER_CORE_SECOND);
     }
 
     /** Returns the memory for requests and large edits: a quarter of the heap, where the cache has three eighths. */
@@ -59,14 +68,22 @@ public record SequencerSettings(
     }
 
     public SequencerSettings withCacheBytes(long newCacheBytes) {
-        return withTuning(newCacheBytes, uploadTimeoutMillis);
+        return withTuning(newCacheBytes, uploadTimeoutMillis, busyEntriesPerSecond);
     }
 
     public SequencerSettings withUploadTimeout(Duration uploadTimeout) {
-        return withTuning(cacheBytes, uploadTimeout.toMillis());
+        return withTuning(cacheBytes, uploadTimeout.toMillis(), busyEntriesPerSecond);
     }
 
-    private SequencerSettings withTuning(long newCacheBytes, long newUploadTimeoutMillis) {
+    public SequencerSettings withCoreCount(int coreCount) {
+        return withBusyRate(Math.min(coreCount, MAX_USED_CORE_COUNT) * BUSY_ENTRIES_PER_CORE_SECOND);
+    }
+
+    public SequencerSettings withBusyRate(int entriesPerSecond) {
+        return withTuning(cacheBytes, uploadTimeoutMillis, entriesPerSecond);
+    }
+
+    private SequencerSettings withTuning(long newCacheBytes, long newUploadTimeoutMillis, int newBusyEntriesPerSecond) {
         return new SequencerSettings(
                 newCacheBytes,
                 idleTimeoutMillis,
@@ -75,6 +92,7 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                newUploadTimeoutMillis);
+                newUploadTimeoutMillis,
+                newBusyEntriesPerSecond);
     }
 }

@@ -121,7 +121,9 @@ public final class SequencerCommand implements Callable<Integer> {
                         LogSettings.DEFAULT.withFlushInterval(flushInterval.toNanos()),
                         new DocumentApplier()),
                 disk.revocationFiles,
-                SequencerSettings.DEFAULT.withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)));
+                SequencerSettings.DEFAULT
+                        .withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)
+                        .withCoreCount(Runtime.getRuntime().availableProcessors())));
         network.bind(options.bindHost, port);
         var wakeups = new WakeupBudget(POLL_INTERVAL_NANOS);
         loop.setPollInterval(() -> wakeups.chargePoll(loop.getNanoTime()));

@@ -120,9 +120,13 @@ final class OwnerPlanner {
         if (candidates.contains(preferredOwner)) {
             return;
         }
-        if (candidates.contains(shard.record().owner())) {
-            // Accept the failover. Otherwise all of a node's shards would return to it the moment that it restarts.
-            assignOwner(shard, shard.record().owner());
+        String owner = shard.record().owner();
+        if (shard.healthyReplicas().contains(owner)
+                && getTarget(shard).contains(owner)
+                && cluster.getNode(owner).action() == Action.ACTIVE) {
+            // Accept the failover, even to a recovering node. Otherwise all of a node's shards would return to it at
+            // once.
+            assignOwner(shard, owner);
             return;
         }
         Optional<String> successor = candidates.stream().min(Comparator.comparingInt(this::getShardCount));

@@ -70,6 +70,22 @@ class PlacementTest {
     }
 
     @Test
+    void acceptsFailoverToNodeThatIsRecoveringItself() {
+        ModelCluster cluster = createCluster(256, "abc");
+        cluster.degradedNodes.add("n0");
+        cluster.runSeconds(20);
+
+        cluster.degradedNodes.clear();
+        cluster.degradedNodes.add("n1");
+        cluster.runSeconds(5);
+        cluster.degradedNodes.clear();
+        cluster.runSeconds(60);
+
+        assertThat(cluster.maxHandoversInOneSecond).isLessThanOrEqualTo(ModelCluster.SETTINGS.maxHandoversPerSecond());
+        assertThat(cluster.getOwnedShards("n1")).hasSizeBetween(85, 86);
+    }
+
+    @Test
     void keepsReplicasOfSilentZoneAlsoWhileItsNodesReturnInTurn() {
         ModelCluster cluster = createCluster(64, "abcabc");
 

@@ -167,6 +167,12 @@ public final class GatewayHealth {
             return router.listSilentNodes(OutlierDetector.SILENCE_NANOS);
         }
 
+        /** Clients move at a limited rate, and to any cell. */
+        @Override
+        public Set<String> findRequiredNodes() {
+            return Set.of();
+        }
+
         /** Clients move without a pause, and shards do not. */
         @Override
         public boolean yieldsOnSlowLink() {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /**
  * The nodes of one role and cell that should lose their work: those that most observers report as outliers, each until a
  * probation has passed without such reports. At most a third are degraded, these are the worst ones now, and their delay
- * exceeds the {@link EvictionCost}. Every member computes this from the same reports.
+ * exceeds the {@link EvictionCost}. A node that the cell cannot spare is degraded only if it hardly works. Every member computes this from the same reports.
  */
 final class DegradedNodes {
     static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -30,6 +30,9 @@ final class DegradedNodes {
     /** The least delay of a slow link. */
     private static final long SLOW_LINK_MILLIS = TimeUnit.NANOSECONDS.toMillis(OutlierDetector.SLOW_NANOS);
 
+    /** The least delay of a required node. Load causes less, and a process that hardly runs causes more. */
+    private static final long REQUIRED_NODE_MILLIS = 500;
+
     /** A node's latest eviction. {@code lastReportNanos} is when it was last an outlier during that. */
     private record Eviction(long lastReportNanos, long probationNanos) {
         long getEndNanos() {
@@ -41,11 +44,17 @@ final class DegradedNodes {
     private final EvictionCost cost = new EvictionCost();
     private Map<String, Long> delayMillisByOutlier = Map.of();
     private Set<String> workingIds = Set.of();
+    private Set<String> requiredIds = Set.of();
     private List<String> nodeIds = List.of();
 
     /** Returns the degraded nodes, in the order of their IDs. */
     List<String> listNodeIds() {
         return nodeIds;
+    }
+
+    /** Sets the nodes whose work their peers have no capacity to take. Those that are already degraded remain so. */
+    void setRequiredNodes(Set<String> newRequiredIds) {
+        requiredIds = newRequiredIds;
     }
 
     /**
@@ -83,8 +92,9 @@ final class DegradedNodes {
                 .limit(hasHealthyPeer ? maxCount : 0)
                 // This follows the cap, so that a node that its peer's work has overloaded returns that work.
                 .filter(nodeId -> nodeIds.contains(nodeId)
-                        || cost.isExceededBy(
+                        || isEvictionJustified(
                                 nowNanos,
+                                nodeId,
                                 hasMajorityOutlier ? delayMillisByOutlier.getOrDefault(nodeId, 0L) : SLOW_LINK_MILLIS))
                 .sorted()
                 .toList();
@@ -97,6 +107,11 @@ final class DegradedNodes {
         nodeIds = degradedIds;
         workingIds = new HashSet<>(memberIds);
         nodeIds.forEach(workingIds::remove);
+    }
+
+    private boolean isEvictionJustified(long nowNanos, String nodeId, long delayMillis) {
+        return cost.isExceededBy(nowNanos, delayMillis)
+                && (delayMillis >= REQUIRED_NODE_MILLIS || !requiredIds.contains(nodeId));
     }
 
     private static Map<String, Long> findMajorityOutliers(

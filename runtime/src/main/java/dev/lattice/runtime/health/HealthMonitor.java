@@ -31,6 +31,9 @@ public final class HealthMonitor {
         /** Returns the nodes of the other role that are outliers because they are silent. They may have no link. */
         Collection<String> listSilentNodes();
 
+        /** Returns the nodes of this role and cell whose work their peers have no capacity to take. */
+        Set<String> findRequiredNodes();
+
         /** Returns whether this role's end of a slow link is the first to give up its work. */
         boolean yieldsOnSlowLink();
 
@@ -216,6 +219,7 @@ public final class HealthMonitor {
                 .map(link -> link.report.outliers())
                 .toList();
         boolean hasForeignPeer = cellsByNode.size() > memberIds.size() + degradedIds.size();
+        degradedInCell.setRequiredNodes(role.findRequiredNodes());
         degradedInCell.updateNodes(loop.getNanoTime(), memberIds, hasForeignPeer, votes, rankSlowLinkEnds());
         degradedIds.addAll(degradedInCell.listNodeIds());
         return List.copyOf(degradedIds);

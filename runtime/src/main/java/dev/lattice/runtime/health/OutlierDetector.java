@@ -84,7 +84,7 @@ public final class OutlierDetector {
 
     /**
      * Adds one sample for each node, every {@link #SAMPLE_INTERVAL_NANOS}, and returns the outliers with their mean recent
-     * delay in milliseconds.
+     * delay in milliseconds. It stays below {@link #SILENCE_NANOS}, which is the report of a silent node.
      *
      * @param latencyNanosByNode the measured nodes of one group, which have one role
      * @param degradedIds nodes that are no standard for the others, because they are slow or have no load
@@ -113,7 +113,7 @@ public final class OutlierDetector {
             long meanDelayNanos = history.sumDelays(WINDOW_SAMPLE_COUNT / 2, true) / (WINDOW_SAMPLE_COUNT / 2);
             history.isOutlier = meanDelayNanos > 0 && (history.isOutlier || exceedsPeers(history, peerIds));
             if (history.isOutlier) {
-                outliers.put(nodeId, TimeUnit.NANOSECONDS.toMillis(meanDelayNanos));
+                outliers.put(nodeId, TimeUnit.NANOSECONDS.toMillis(Math.min(meanDelayNanos, SILENCE_NANOS - 1)));
             }
         });
         return outliers;

@@ -11,13 +11,16 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.health.HealthMonitor;
 import dev.lattice.runtime.health.ProbedLink;
+import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.StampClock;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -29,6 +32,7 @@ public final class SequencerHealth {
     private final ShardDirectory directory;
     private final StampClock stampClock;
     private final HealthMonitor monitor;
+    private final CellLoad cellLoad;
     private final EvictionLog sequencerEvictions;
     private final EvictionLog gatewayEvictions;
     private final Map<LiveSession, Gateway> gateways = new LinkedHashMap<>();
@@ -36,12 +40,21 @@ public final class SequencerHealth {
     private Runnable changeListener = () -> {};
 
     public SequencerHealth(
-            LogEnvironment environment, ReplicatedLog log, ShardDirectory directory, StampClock stampClock) {
+            LogEnvironment environment,
+            SequencerSettings settings,
+            ReplicatedLog log,
+            ShardDirectory directory,
+            StampClock stampClock) {
         this.stampClock = stampClock;
         this.loop = environment.loop();
         this.log = log;
         this.directory = directory;
         monitor = new HealthMonitor(loop, environment.cell(), new SequencerRole());
+        cellLoad = new CellLoad(
+                loop.getNanoTime(),
+                settings.busyEntriesPerSecond(),
+                directory::countCommittedEntries,
+                directory::countOwnedShards);
         sequencerEvictions = new EvictionLog("sequencer", environment.metrics());
         gatewayEvictions = new EvictionLog("gateway", environment.metrics());
     }
@@ -214,6 +227,13 @@ public final class SequencerHealth {
         @Override
         public Collection<String> listSilentNodes() {
             return List.of();
+        }
+
+        @Override
+        public Set<String> findRequiredNodes() {
+            var workingIds = new HashSet<>(log.listLiveNodes());
+            listDegradedSequencers().forEach(workingIds::remove);
+            return cellLoad.findRequiredNodes(loop.getNanoTime(), workingIds);
         }
 
         @Override

@@ -110,6 +110,22 @@ public final class ShardDirectory {
         return record == null ? List.of() : record.replicas();
     }
 
+    /** Returns how many shards each node of this cell owns, for all that hold a replica. */
+    Map<String, Integer> countOwnedShards() {
+        var shardCounts = new HashMap<String, Integer>();
+        for (ShardRecord record : records.values()) {
+            record.replicas()
+                    .forEach(nodeId -> shardCounts.merge(nodeId, nodeId.equals(record.owner()) ? 1 : 0, Integer::sum));
+        }
+        shardCounts.keySet().removeIf(nodeId -> !getCell(nodeId).equals(environment.cell()));
+        return shardCounts;
+    }
+
+    /** Returns the sum of the commit indexes of this node's replicas. */
+    long countCommittedEntries() {
+        return routes.keySet().stream().mapToLong(log::getCommitIndex).sum();
+    }
+
     private OwnerMessage.ShardMap createMap(List<NodeAddress> nodes, List<ShardRoute> changedRoutes) {
         return new OwnerMessage.ShardMap(
                 environment.nodeId(),
