@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -213,6 +214,15 @@ class DegradedNodesTest {
         assertThat(judge("abc", "b".repeat(1_400))).isEmpty();
 
         assertThat(judge("abc", "c".repeat(1_500))).isEqualTo("c");
+    }
+
+    @Test
+    void requiredNodeIsEvictedFromHalfSecondOfDelay() {
+        nodes.setRequiredNodes(Set.of("b"));
+
+        assertThat(judge("bc", "b".repeat(499))).isEmpty();
+        assertThat(judge("bc", "b".repeat(500))).isEqualTo("b");
+        assertThat(judge("bc", "b")).isEqualTo("b");
     }
 
     /** On real machines, each eviction made a peer an outlier 5 s later, and the cell evicted its three nodes in turn. */

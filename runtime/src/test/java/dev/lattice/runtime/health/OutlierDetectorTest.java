@@ -87,6 +87,11 @@ class OutlierDetectorTest {
     }
 
     @Test
+    void reportsResponsiveNodeWithLessDelayThanSilentOne() {
+        assertThat(observe(20_000, "5 5 2000")).containsEntry("c", 1_499L);
+    }
+
+    @Test
     void comparesWithNodesThatAreNotDegraded() {
         assertThat(observe(3_000, "5 400 500")).isEmpty();
 

@@ -26,6 +26,8 @@ final class CellLoad {
 
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long MAX_SAMPLE_NANOS = 2 * SAMPLE_INTERVAL_NANOS;
+
     /** The time constant of the mean rate. It spans the pause of a takeover. */
     private static final long AVERAGING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -60,7 +62,7 @@ final class CellLoad {
 
     /** Returns the nodes that the cell cannot spare. {@code workingIds} are live and not degraded. */
     Set<String> findRequiredNodes(long nowNanos, Collection<String> workingIds) {
-        sampleRate(nowNanos);
+        updateRate(nowNanos, workingIds.size() > 1);
         if (entriesPerSecond >= busyEntriesPerSecond) {
             listNodesWithoutSpare(workingIds).forEach(nodeId -> lastRequiredNanos.put(nodeId, nowNanos));
         }
@@ -85,7 +87,7 @@ final class CellLoad {
                 .toList();
     }
 
-    private void sampleRate(long nowNanos) {
+    private void updateRate(long nowNanos, boolean hasPeer) {
         long elapsedNanos = nowNanos - sampleNanos;
         if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
             return;
@@ -94,7 +96,11 @@ final class CellLoad {
         double sampleRate = Math.min(
                 (double) MAX_SAMPLE_MULTIPLE * busyEntriesPerSecond,
                 (double) Math.max(0, entryCount - sampleEntryCount) * TimeUnit.SECONDS.toNanos(1) / elapsedNanos);
-        entriesPerSecond += (sampleRate - entriesPerSecond) * Math.min(1, (double) elapsedNanos / AVERAGING_NANOS);
+        // A node that is cut off or was paused has missed the commits, and must return with the same verdict as its
+        // peers.
+        if (hasPeer && elapsedNanos <= MAX_SAMPLE_NANOS) {
+            entriesPerSecond += (sampleRate - entriesPerSecond) * elapsedNanos / AVERAGING_NANOS;
+        }
         sampleNanos = nowNanos;
         sampleEntryCount = entryCount;
     }

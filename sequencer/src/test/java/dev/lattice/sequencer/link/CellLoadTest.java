@@ -58,6 +58,18 @@ class CellLoadTest {
         assertThat(runSeconds(1, 1_000 * BUSY_RATE)).isEmpty();
     }
 
+    @Test
+    void retainsRateWhileCutOffOrPaused() {
+        runSeconds(60, 2 * BUSY_RATE);
+        lostIds.addAll(Set.of("b", "c"));
+        runSeconds(600, 0);
+        lostIds.clear();
+        nowSeconds += 600;
+        shardCounts = Map.of("a", 0, "b", 45, "c", 45);
+
+        assertThat(runSeconds(1, 0)).containsExactlyInAnyOrder("b", "c");
+    }
+
     /** Returns the required nodes after the last second. */
     private Set<String> runSeconds(int secondCount, int entriesPerSecond) {
         var workingIds = new HashSet<>(shardCounts.keySet());
