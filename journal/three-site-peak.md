@@ -116,3 +116,13 @@ Single faults have the same problem within one cell. A killed sequencer paused e
 A rolling restart reached all coordinators, six sequencers and five gateways in its 135 s, with a p99 of 709 ms in the median second. With agents, the cluster took 192,000 keystrokes/s as 124,000 edits, without a lost connection.
 
 What I would try next, in order: twice the sequencers, which the 211 cores of the agents' target allow; no eviction while a cell is already short of a node; and less garbage from conflict checks.
+
+## Fourth cluster
+
+The questions need the whole peak's load on each sequencer, with its real links, which one machine cannot hold:
+
+1. A busy cell that is short of a node no longer evicts another for mere slowness, and a failover no longer hands all shards back at once. Does a lost site then keep promise 4 on 150 cores, and do single faults?
+2. Does a larger initial heap lower the sequencers' concurrent marking, and the p99?
+3. What are the release's own figures, now that the eviction rules and the conflict detector have changed?
+
+The smallest cluster that answers them is the third one's layout. Gateways and load machines are added only after the import.
