@@ -112,7 +112,12 @@ final class CollisionRules {
     private void disputeEnds(Hunk hunk, List<Party> parties) {
         IdList textEnds =
                 hunk.inserted.slice(0, 1).concat(hunk.inserted.slice(hunk.inserted.getLength() - 1, Integer.MAX_VALUE));
-        disputeText(hunk, textEnds, hunk.ends.intersect(hunk.neighbors), Dispute.UNWRITTEN_TRIPLE, parties);
+        IdList neighborEnds = hunk.ends.intersect(hunk.neighbors);
+        // A later edit can rewrite a triple and leave its word. None rewrites the word of a space.
+        IdList letters = selectLetters(textEnds.concat(neighborEnds), hunk.action.readableSeq());
+        disputes.addDispute(letters, Dispute.UNWRITTEN_TRIPLE | Dispute.UNWRITTEN_WORD, false, parties);
+        disputeText(
+                hunk, textEnds.subtract(letters), neighborEnds.subtract(letters), Dispute.UNWRITTEN_TRIPLE, parties);
         disputes.addDispute(hunk.inserted.subtract(textEnds), NO_FAULT, false, parties);
         IdRope version = window.getVersion(hunk.getEdit().seq);
         for (Change change : hunk.loggedChanges) {
@@ -125,6 +130,17 @@ final class CollisionRules {
                 }
             }
         }
+    }
+
+    private IdList selectLetters(IdList ids, long readableSeq) {
+        var letters = new IdList.Builder();
+        String text = window.readText(ids, readableSeq);
+        int index = 0;
+        for (long id : ids.toArray()) {
+            char unit = text.charAt(index++);
+            letters.addRun(id, unit == '\n' || HunkReader.isSeparator(unit) ? id : id + 1);
+        }
+        return letters.build();
     }
 
     /** Returns whether the inserted text of {@code hunk} replaces what {@code rival} has changed too. */

@@ -76,6 +76,19 @@ class SeveralClientsTest {
         assertThat(formatHead(log, detector)).isEqualTo("Fees[|]");
     }
 
+    @Test
+    void keepsTheMarkOfAWordThatFourClientsMergeWhenTheSpaceBeforeItIsReplaced() {
+        var log = new MemoryLog("Payfee\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        for (String user : List.of("alice", "bob", "carol")) {
+            log.appendEdit(user, Delta.insertAt(6, "s"), null);
+        }
+        log.appendEdit("dave", Delta.insertAt(3, " "), Declaration.createPlain(1, 1, null));
+        log.appendEdit("erin", Delta.builder().retain(3).insert("\n").delete(1).build(), null);
+
+        assertThat(formatHead(log, detector)).contains("feesss]");
+    }
+
     private static String formatHead(MemoryLog log, ConflictDetector detector) {
         detector.advanceTo(log, log.getHeadSeq());
         return MemoryLog.formatConflicts(log.getText(), detector.listConflicts());
