@@ -75,15 +75,6 @@ record Checkpoint(
         return new Checkpoint(seq, forgottenSeq, runs, wordings, newDeletions);
     }
 
-    /** Returns the earliest version from {@code minSeq} on that has an open run, or else {@code seq}. */
-    long findOldestOpenSeq(long minSeq) {
-        return runs.stream()
-                .filter(run -> run.kind == Kind.OPEN && run.seq >= minSeq)
-                .mapToLong(Run::seq)
-                .min()
-                .orElse(seq);
-    }
-
     /** Returns whether a later entry can move, end or open a conflict without naming this version or an earlier one. */
     boolean hasPresentRun() {
         return runs.stream()

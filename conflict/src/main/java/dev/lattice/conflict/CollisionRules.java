@@ -88,8 +88,9 @@ final class CollisionRules {
             return 0;
         }
         boolean isHead = hunk.getEdit().seq == window.getHeadSeq();
+        boolean endsFaults = isHead && isScreenKnown && !UndeclaredMoves.mayBePaste(hunk);
         boolean hasFault = hunk.screenChange != null
-                && new WrittenText(window, disputes, hunk, found).checkFragments(allParties, isHead && isScreenKnown);
+                && new WrittenText(window, disputes, hunk, found).checkFragments(allParties, endsFaults);
         if (isHead && hunk.getEdit().isTyping && continuesDisputedKey(hunk)) {
             disputes.addDispute(hunk.inserted, NO_FAULT, false, allParties);
         }

@@ -324,7 +324,7 @@ public final class ConflictDetector {
     private Checkpoint createCheckpoint() {
         Checkpoint checkpoint = store.createCheckpoint(checker.forgottenSeq).limitRuns(getSeq() - maxReplayCount);
         return checkpoint.withDeletions(
-                store.listDeletions(checkpoint.findOldestOpenSeq(getSeq() - MAX_INDIRECT_REPLAY_COUNT)));
+                store.listDeletions(Math.max(checkpoint.forgottenSeq() - 1, getSeq() - MAX_INDIRECT_REPLAY_COUNT)));
     }
 
     /** Returns the work so far, in units of about 100 ns. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,9 +111,11 @@ final class DisputeStore {
         if (!DisputedDeletion.mayRepeatAny(edit, deletions)) {
             return window.baseSeq;
         }
-        return oldRuns.stream()
+        LongStream runSeqs = oldRuns.stream()
                 .filter(run -> run.kind() == Kind.OPEN && run.seq() >= minSeq)
-                .mapToLong(Run::seq)
+                .mapToLong(Run::seq);
+        // A run names only the last deletion of its text, and a second paste repeats an earlier one.
+        return LongStream.concat(runSeqs, deletions.stream().mapToLong(DisputedDeletion::seq))
                 .min()
                 .orElse(window.baseSeq);
     }

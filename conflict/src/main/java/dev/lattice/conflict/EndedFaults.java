@@ -43,9 +43,30 @@ final class EndedFaults {
     /** Returns the characters that may have been marked in version {@code seq}, although that mark has ended since. */
     IdList listMarked(long seq) {
         var marked = new IdList.Builder();
-        runs.visitAll((startId, endId, ended) -> marked.addRun(
-                startId, ended != null && ended.firstSeq() <= seq && seq < ended.seq() ? endId : startId));
+        runs.visitAll((startId, endId, ended) ->
+                marked.addRun(startId, ended != null && coversVersion(ended, seq) ? endId : startId));
         return marked.build();
+    }
+
+    /** Returns whether one of {@code ids} may have had a fault in version {@code seq} that has ended since. */
+    boolean hadFault(IdList ids, long seq) {
+        return runs.hasValue(ids, ended -> ended.faults() != Dispute.NO_FAULT && coversVersion(ended, seq));
+    }
+
+    private static boolean coversVersion(Dispute ended, long seq) {
+        return ended.firstSeq() <= seq && seq < ended.seq();
+    }
+
+    /** Gives {@code copy}, which the head entry inserts, the ended faults that {@code original} had in version {@code seq}. */
+    void restoreCopyFaults(IdList original, IdList copy, long seq, Disputes disputes) {
+        int[] offset = {0};
+        runs.visitRuns(hadFault(original, seq) ? original : IdList.EMPTY, (startId, endId, ended) -> {
+            int start = offset[0];
+            offset[0] += (int) (endId - startId);
+            if (ended != null && coversVersion(ended, seq)) {
+                disputes.addDispute(copy.slice(start, offset[0]), ended.faults(), ended.isSeparator(), ended.parties());
+            }
+        });
     }
 
     /** Disputes the text that the head entry, {@code edit}, brings back from {@code sources} or by an undo, and the characters beside it. */

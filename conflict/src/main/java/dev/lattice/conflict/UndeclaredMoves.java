@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives sources for clients that cannot declare them, so that their cuts, copies, drags, undos and rewrites keep their disputes. An
  * insert and a deletion of one user, in either order, are a move if their text is equal. Otherwise only marked words move, between
- * recent ones. Another user's deletion counts only if it is equal, marked, and readable by the author of the insert.
+ * recent ones. Another user's deletion counts only if it is equal, marked, and readable by the author of the insert. A deletion whose text
+ * has already returned counts only if it {@link #isCutDisputed}.
  */
 final class UndeclaredMoves {
     /** A single character is a keystroke. */
@@ -143,14 +144,15 @@ final class UndeclaredMoves {
         }
     }
 
-    /** Returns the deletions by the entries after {@code afterSeq} whose text is disputed, from the latest. */
+    /** Returns the deletions by the entries after {@code afterSeq} whose text is disputed or then had a fault, from the latest. */
     List<DisputedDeletion> listDisputedDeletions(long afterSeq) {
         List<DisputedDeletion> result = new ArrayList<>();
         for (int index = orderedDeletions.size() - 1;
                 index >= 0 && orderedDeletions.get(index).edit.seq > afterSeq;
                 index--) {
             Part deletion = orderedDeletions.get(index);
-            if (disputes.runs.hasValue(deletion.ids, dispute -> true)) {
+            if (disputes.runs.hasValue(deletion.ids, dispute -> true)
+                    || disputes.endedFaults.hadFault(deletion.ids, deletion.edit.seq - 1)) {
                 result.add(new DisputedDeletion(
                         deletion.edit.seq,
                         deletion.seq,
@@ -190,8 +192,8 @@ final class UndeclaredMoves {
     /**
      * Returns the sources of the inserts of {@code edit}, which is started and not finished, and records those that have none.
      *
-     * @param copies gets the inserts that repeat marked words, or the marked cut of another user. They get new IDs, because a replay does
-     *     not know the marks, and must give the same IDs
+     * @param copies gets the inserts that repeat marked words, or a marked cut that is another user's or has returned before. They get new
+     *     IDs, because a replay does not know the marks, and must give the same IDs
      */
     List<Source> deriveSources(Edit edit, LoggedEdit logged, List<Repetition> copies) {
         List<Source> sources = new ArrayList<>(0);
@@ -203,7 +205,7 @@ final class UndeclaredMoves {
             String text = edit.insertedText.substring(offset, offset + change.insertLength());
             window.work.addUnits(1 + text.length() / 16);
             Part equal = findEqualDeletion(edit, change, text, getFirstReadableSeq(logged));
-            if (equal != null && equal.hasUserOf(edit)) {
+            if (equal != null && isPendingCut(equal, edit)) {
                 sources.add(new Source(offset, false, Address.inVersion(equal.seq, equal.index, text.length())));
                 continue;
             }
@@ -212,6 +214,7 @@ final class UndeclaredMoves {
             inserts.addPart(insert);
             if (equal != null && window.readText(equal.ids, 0).equals(text)) {
                 addCopies(equal.ids, insert, new Match(0, 0, text.length()), copies);
+                disputes.endedFaults.restoreCopyFaults(equal.ids, ids, equal.edit.seq - 1, disputes);
                 continue;
             }
             for (Part deletion : disputes.isEmpty() ? List.<Part>of() : deletions.listRecentParts(edit)) {
@@ -229,31 +232,63 @@ final class UndeclaredMoves {
                 : declaration.firstReadableSeq();
     }
 
-    /** Prefers a deletion of its user at the position of {@code change}, then the latest of that user, and then the latest of another. */
+    /** Prefers a pending cut at the position of {@code change}, then the latest pending cut, and then the latest marked deletion. */
     private @Nullable Part findEqualDeletion(Edit edit, Change change, String text, long readableSeq) {
         long successorId = window.getHead()
                 .slice(change.getEndIndex(), change.getEndIndex() + 1)
                 .getFirstId();
-        Part best = null;
+        Part cut = null;
+        Part markedDeletion = null;
         for (Part deletion : deletions.listEqualParts(text)) {
             Removal removal = window.removals.get(deletion.ids.getLastId());
             boolean isOwn = deletion.hasUserOf(edit);
             boolean isAtPosition = isOwn && removal != null && removal.successorId() == successorId;
-            boolean isBetter = best == null || isAtPosition || (isOwn && !best.hasUserOf(edit));
-            if (isBetter
-                    && (searchedLength += deletion.ids.getRunCount()) <= MAX_SEARCHED_LENGTH
-                    && window.selectPresent(deletion.ids).isEmpty()
-                    && (isOwn
-                            || (window.selectHidden(deletion.ids, readableSeq).isEmpty()
-                                    && !listMarkedRanges(deletion.ids, deletion.edit.seq)
-                                            .isEmpty()))) {
+            boolean mayBeBetter = (cut == null && (isOwn || markedDeletion == null)) || isAtPosition;
+            if (!mayBeBetter
+                    || (searchedLength += deletion.ids.getRunCount()) > MAX_SEARCHED_LENGTH
+                    || !window.selectPresent(deletion.ids).isEmpty()) {
+                continue;
+            }
+            if (isPendingCut(deletion, edit)) {
                 if (isAtPosition) {
                     return deletion;
                 }
-                best = deletion;
+                cut = deletion;
+            } else if (markedDeletion == null
+                    && (isOwn
+                            ? isCutDisputed(deletion)
+                            : window.selectHidden(deletion.ids, readableSeq).isEmpty()
+                                    && !listMarkedRanges(deletion.ids, deletion.edit.seq)
+                                            .isEmpty())) {
+                markedDeletion = deletion;
             }
         }
-        return best;
+        return cut == null ? markedDeletion : cut;
+    }
+
+    /** Returns whether the user of {@code edit} has made {@code deletion}, whose text is absent and has not returned in between. */
+    private boolean isPendingCut(Part deletion, Edit edit) {
+        return deletion.hasUserOf(edit)
+                && !window.removals.hasValue(deletion.ids, removal -> removal.seq() > deletion.edit.seq);
+    }
+
+    /**
+     * Returns whether the text of {@code deletion} had a fault in its version, or has a dispute with an edit that had not seen the deletion.
+     * The owner that adds any other dispute may lack {@code deletion} in its window, and then cannot summarize it.
+     */
+    private boolean isCutDisputed(Part deletion) {
+        long seq = deletion.edit.seq;
+        return disputes.endedFaults.hadFault(deletion.ids, seq - 1)
+                || disputes.runs.hasValue(
+                        deletion.ids,
+                        dispute -> dispute.firstSeq() <= seq
+                                || dispute.parties().stream()
+                                        .anyMatch(party -> party.editSeq() > 0 && party.seenSeq() < seq));
+    }
+
+    /** Returns whether {@code hunk} may be a paste, whose author does not write the text beside it, even if no deletion matches. */
+    static boolean mayBePaste(Hunk hunk) {
+        return hunk.action.isOpaque() && hunk.removed.isEmpty() && hunk.inserted.getLength() >= MIN_LENGTH;
     }
 
     /** Returns the earliest version after which a conflict that the next entry, {@code delta}, deletes can have been copied. */

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves, copies and reverts of HTTP callers. With {@code reopens}, a new owner checks each edit. */
 class UndeclaredMovesTest {
@@ -129,16 +129,10 @@ class UndeclaredMovesTest {
         assertThat(log.visitedCount).isLessThan(300);
     }
 
-    /** A new owner does not replay the first cut, which precedes the mark. See journal/bugs/new-owner-ends-mark-at-paste.md. */
-    @Test
-    @ExpectedToFail(value = "A new owner takes the second paste for typed text", withExceptions = AssertionError.class)
-    void keepsTheMarkAtASecondPasteAfterAnOwnerChange() {
-        reopens = true;
-        keepsTheMarkAtASecondPaste();
-    }
-
-    @Test
-    void keepsTheMarkAtASecondPaste() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheMarkAtASecondPaste(boolean reopens) {
+        this.reopens = reopens;
         replaceText("carol", "Pay ", "250", "");
         replaceText("carol", "Pay ", "", "250");
         mergeLetters();
@@ -146,6 +140,57 @@ class UndeclaredMovesTest {
         replaceText("carol", "Ox", "", "250");
 
         assertThat(formatHead()).isEqualTo("[Ox250nye]|Pay .|End");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksASecondPasteOfAMarkedCut(boolean reopens) {
+        this.reopens = reopens;
+        mergeLetters();
+        replaceText("carol", "", "Oxnye", "");
+        replaceText("carol", "Pay ", "", "Oxnye");
+        replaceText("dave", "", "Pay Oxnye250 ", "");
+        replaceText("carol", "", "", "Oxnye");
+
+        assertThat(formatHead()).isEqualTo("[Oxnye]|now.|End");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksASecondPasteOfAMarkedCutWhoseFirstPasteWasRewritten(boolean reopens) {
+        this.reopens = reopens;
+        mergeLetters();
+        replaceText("carol", "", "Oxnye", "");
+        replaceText("carol", "", "", "Oxnye");
+        replaceText("dave", "Oxn", "", "l");
+        assertThat(detector.listConflicts()).isEmpty();
+        replaceText("dave", "", "Oxnlye\nPay", "");
+        replaceText("carol", "", "", "Oxnye");
+
+        assertThat(formatHead()).isEqualTo("[Oxnye] 250 now.|End");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void marksASecondPasteOfTextThatAnotherUserDeletedConcurrently(boolean reopens, boolean isCutFirst) {
+        this.reopens = reopens;
+        List<Runnable> edits = List.of(
+                () -> appendEdit("carol", Delta.deleteAt(4, "Pay 250 now".length()), 1, 1),
+                () -> appendEdit("erin", Delta.deleteAt(8, "250".length()), 1, 1));
+        edits.get(isCutFirst ? 0 : 1).run();
+        edits.get(isCutFirst ? 1 : 0).run();
+        replaceText("carol", "", "", "Pay 250 now");
+        replaceText("dave", "", "Pay 250 nowOne", "");
+        replaceText("carol", "", "", "Pay 250 now");
+
+        assertThat(formatHead()).startsWith("Pay [250] now|");
+    }
+
+    /** In these seeds, the first paste of a cut gains a mark, and is deleted within another range before the second. */
+    @ParameterizedTest
+    @ValueSource(longs = {14382, 15469, 27634, 38422, 43325, 43494})
+    void marksTheSameTextAsASingleDetectorAtASecondPaste(long seed) {
+        assertThat(listRandomResults(seed, true)).isEqualTo(listRandomResults(seed, false));
     }
 
     @Test
