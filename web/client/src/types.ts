@@ -65,6 +65,11 @@ export interface SubmitOptions {
    * it, and those changes in order. They are then checked for conflicts too. Submit the edit even if it has become empty.
    */
   rebased?: { readonly original: DeltaLike; readonly changes: readonly UndisplayedChange[] };
+  /**
+   * Whether the user has typed the edit, with a key or an input method. Only typists may put words beside each other without a
+   * conflict. By default, an edit is typed unless it inserts more than one character. Pass false for a paste or a drop.
+   */
+  isKeystroke?: boolean;
   /** For a paste or a drag of this document's own text. Parts must not overlap. */
   source?: EditSource | readonly EditSource[];
 }

@@ -85,7 +85,8 @@ export class LocalEditor {
     const lostNeighbor = screen ? undefined : this.typing.findLostNeighbor(edit, seenSeq);
     const dismissals = touched.flatMap(({ dismissal }) => dismissal ?? []);
     const references = { sources, lostNeighbor, dismissals, markedRanges };
-    const intent = { seenSeq, references, screen, isTyped: true, startsEntry, insertsFirst };
+    const isPaste = !(options.isKeystroke ?? !insertsSeveralCharacters(edit));
+    const intent = { seenSeq, references, screen, isTyped: true, isPaste, startsEntry, insertsFirst };
     this.history.recordEdit(this.#state.locateEdit(edit, intent), seenSeq, undo, nowMillis);
     return this.#publishEdit(edit, intent, touched, nowMillis);
   }
@@ -222,4 +223,9 @@ export class LocalEditor {
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
   }
+}
+
+function insertsSeveralCharacters({ insertedLength, ops }: Edit): boolean {
+  const isSurrogatePair = ops.some(({ insert }) => typeof insert === "string" && insert.codePointAt(0)! > 0xffff);
+  return insertedLength > (isSurrogatePair ? 2 : 1);
 }

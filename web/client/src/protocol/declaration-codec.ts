@@ -53,7 +53,7 @@ export interface Declaration {
   readonly outline?: Uint8Array;
   /** Whether sources were omitted. */
   readonly isOpaque?: boolean;
-  /** Whether a part of the edit was made without a connection. */
+  /** Whether a part of the edit was made without a connection, or pasted. */
   readonly isOffline?: boolean;
   /** Whether a part of the edit is an undo or a redo. */
   readonly isUndo?: boolean;

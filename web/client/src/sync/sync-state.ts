@@ -38,6 +38,8 @@ export interface EditIntent {
   readonly screen?: { readonly seq: number; readonly edit: Edit };
   /** False for an undo, a redo, a choice or a repair, which is never a continuation. */
   readonly isTyped: boolean;
+  /** Whether its text came from neither a key nor an input method. */
+  readonly isPaste?: boolean;
   readonly isOffline?: boolean;
   readonly isUndo?: boolean;
   readonly startsEntry?: boolean;
@@ -145,8 +147,8 @@ export class SyncState {
   addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
     const { seenSeq, screen, isTyped, isUndo } = intent;
     const isContinuation = this.#isContinuation(edit, intent);
-    // The owner takes a continuation for composed keys, whose typist adapts to others unless it is offline.
-    const isOffline = isContinuation && insertsSeveralWords(edit) ? true : intent.isOffline;
+    // The owner cannot tell a paste from composed keys, whose typist adapts to others unless the edit has this flag.
+    const isOffline = intent.isPaste ? true : intent.isOffline;
     const isOpaque = this.#isQueueLong;
     let pendingEdit = this.#findCompositionTarget(edit, intent);
     this.typingRun.recordEdit(edit, isTyped);
@@ -288,13 +290,5 @@ function isCompositionWithinLimits(first: Edit, second: Edit): boolean {
   return (
     first.insertedLength + second.insertedLength <= MAX_INSERTED_LENGTH &&
     first.ops.length + second.ops.length < SMALL_EDIT_OP_COUNT
-  );
-}
-
-/** No key or input method does that, so such an edit is a paste. */
-function insertsSeveralWords({ insertedLength, ops }: Edit): boolean {
-  return (
-    insertedLength > 1 &&
-    /\S\s+\S|\S\n/.test(ops.map(({ insert }) => (typeof insert === "string" ? insert : "")).join(""))
   );
 }

@@ -200,7 +200,7 @@ describe("a source", () => {
       createAddress(1, 5, 1),
     ];
     const sources = addresses.map((address, index) => ({ insertOffset: [1, 2, 4][index]!, isCopy: true, address }));
-    await expectDeclarations(cluster, [{ screenSeq: 1, seenSeq: 1, references: { sources } }]);
+    await expectDeclarations(cluster, [{ screenSeq: 1, seenSeq: 1, isOffline: true, references: { sources } }]);
     expect(otherTab.getPendingEdits()).toHaveLength(2);
   });
 
@@ -214,7 +214,7 @@ describe("a source", () => {
   ])("with %s is ignored", async ([, changeCapture]) => {
     const { cluster, alice } = await openPair(TEXT);
     void alice.submit(insertAt(0, "250"), { source: { capture: changeCapture(alice.captureSource(4, 7)) as string } });
-    await expectDeclarations(cluster, [{ screenSeq: 1, seenSeq: 1 }]);
+    await expectDeclarations(cluster, [{ screenSeq: 1, seenSeq: 1, isOffline: true }]);
   });
 
   it("is refused with invalid offsets, and then changes nothing", async () => {

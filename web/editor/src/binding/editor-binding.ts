@@ -34,7 +34,7 @@ import { RenderBuffer } from "./render-buffer.js";
 import { createRenderBufferPlugin } from "./screen-positions.js";
 import { preserveVisibleText } from "./scroll-anchor.js";
 import { SourceTracker } from "./source-tracker.js";
-import { convertLocalTransform, isDomChange } from "./transaction-to-delta.js";
+import { classifyKeystroke, convertLocalTransform, isDomChange } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
 import { isTyping, UndoGrouping } from "./undo-grouping.js";
 import { createCorrection, prepareCompositionMarks, trackLocalEdit } from "../suggestions/local-tracking.js";
@@ -261,8 +261,9 @@ export class EditorBinding {
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
       const changes = this.#undisplayedChanges;
       const rebased = changes.length > 0 ? { original: screenEdit, changes } : undefined;
+      const isKeystroke = classifyKeystroke(transaction);
       // The document's "rejected" and "error" events report an edit that is not saved.
-      this.#liveDocument.submit(edit, { undo, rebased, insertsFirst, source }).catch(() => {});
+      this.#liveDocument.submit(edit, { undo, rebased, insertsFirst, source, isKeystroke }).catch(() => {});
     });
     this.#mergeUndisplayedChanges();
   }

@@ -33,6 +33,13 @@ export function isDomChange(transform: Transform): boolean {
   return transform instanceof Transaction && transform.getMeta("uiEvent") === "input";
 }
 
+/** Returns `SubmitOptions.isKeystroke`. Outside a composition, several characters may come from a virtual keyboard's clipboard. */
+export function classifyKeystroke(transaction: Transaction): boolean | undefined {
+  const uiEvent: unknown = transaction.getMeta("uiEvent");
+  if (uiEvent === "paste" || uiEvent === "drop") return false;
+  return transaction.getMeta("composition") === undefined ? undefined : true;
+}
+
 /**
  * Like `convertTransformToDelta`, but adds no empty line at an index for which `followsRemoteEnter` is true.
  *

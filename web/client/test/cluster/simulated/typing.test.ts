@@ -1,6 +1,6 @@
 import { describe, expect, it } from "vitest";
 import { Delta } from "../../../src/delta/delta.js";
-import { applyChange } from "../../support/conflict-pairs.js";
+import { applyChange, parseEdit } from "../../support/conflict-pairs.js";
 import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
 
 useSimulator();
@@ -92,6 +92,25 @@ it("marks the space between a typist's word and one character that an HTTP calle
   await scenario.cluster.waitFor(scenario.cluster.submitEdit("script", "http", 1, new Delta().retain(6).insert("0")));
   await scenario.expectMark("USD");
 });
+
+it.for<[change: string, isKeystroke: boolean | undefined, passage: string | null]>([
+  ["25[|000]", undefined, "USD"],
+  ["2[5|000]", undefined, "USD"],
+  ["25[|0]", false, "USD"],
+  ["25[|0]", undefined, null],
+  ["25[|𠀋]", undefined, null],
+  ["25[|000]", true, null],
+])(
+  "%j after its user's keys with isKeystroke=%j, beside a typist's word, marks %j",
+  async ([change, isKeystroke, passage]) => {
+    const scenario = await Scenario.open("Pay  now\n", { latencyMillis: 200 });
+    const { alice } = scenario;
+    await scenario.cluster.waitFor(scenario.typeKeys("alice", 4, "25", 50));
+    void alice.submit(parseEdit(alice.getText(), change), { isKeystroke });
+    void scenario.typeKeys("bob", 5, "USD ");
+    await scenario.expectMark(passage);
+  },
+);
 
 it("marks a key beside another typist's unseen word that a third user deletes", async () => {
   const scenario = await Scenario.open("Pay now\n", { latencyMillis: 10 });

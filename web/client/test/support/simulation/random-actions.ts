@@ -82,6 +82,15 @@ export const ACTIONS = {
   formatSelection: createEditAction(EDITS.formatSelection),
   typeWords: (user, text, random) =>
     typeKeys(user, drawMatch(random, text, /\S+/g).start, `${user.schedule.drawWords(1 + random.drawInteger(2))} `),
+  /** Pastes a word or a letter after the keys, or over the last one. */
+  async typeAndPaste(user, text, random) {
+    const { schedule } = user;
+    await typeKeys(user, drawMatch(random, text, /\S+/g).start, schedule.drawWords(1) + random.drawItem(["", " "]));
+    await schedule.cluster.sleep(KEY_INTERVAL_MILLIS);
+    const range = { start: Math.max(user.caretIndex - random.drawItem([0, 0, 1]), 0), end: user.caretIndex };
+    const word = random.drawInteger(4) === 0 ? schedule.drawLetter() : schedule.drawWords(1);
+    await user.submitEdit(replaceRange(range, word + random.drawItem(["", " "])));
+  },
   typeInWord(user, text, random) {
     const keys = random.drawItem(["x", "xx", "x<x", " "]).replace(/x/g, () => user.schedule.drawLetter());
     return typeKeys(user, random.drawInteger(text.length), keys);

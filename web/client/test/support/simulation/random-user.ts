@@ -166,7 +166,9 @@ export class RandomUser {
     const { seenSeq = this.#getSeenSeq() } = context;
     if (options.undo === "step") this.#openStep = null;
     if (delta.invert(content).ops.length === 0) return;
-    if (this.#replacesOwnKeys(content, delta) || (options.source === undefined && isOneLetter(delta)))
+    const isPaste = context.isOnlineKey === undefined && delta.ops.some(({ insert }) => insert !== undefined);
+    if (isPaste) options = { ...options, isKeystroke: false };
+    else if (this.#deletesOwnKeys(content, delta))
       context = { isOnlineKey: this.document.status !== "offline", ...context };
     const minSeenSeq = this.#followRun(delta);
     void this.document.submit(delta, this.#openStep === null ? { ...options, undo: "step" } : options);
@@ -281,8 +283,8 @@ export class RandomUser {
     return undefined;
   }
 
-  /** Backspaces and keys that are composed before they are sent give the same entry and declaration, as an input method does. */
-  #replacesOwnKeys(content: Delta, delta: Delta): boolean {
+  /** Backspaces that are composed before they are sent give the same entry and declaration. */
+  #deletesOwnKeys(content: Delta, delta: Delta): boolean {
     const step = this.#stacks.undo.at(-1);
     const deleted = Array.from(listInsertedText(delta.invert(content)));
     return (
@@ -364,11 +366,6 @@ export class RandomUser {
     schedule.traceEvent(`${this.getTabName()}:${clientSeq} ${description}`);
     schedule.recordAction(document.clientId, clientSeq, action);
   }
-}
-
-/** The SDK gets the same call for a key as for such a paste. */
-function isOneLetter(delta: Delta): boolean {
-  return listInsertedText(delta).length === 1 && delta.changeLength() === 1 && !delta.ops.some((op) => op.delete);
 }
 
 /** Returns the letters that `delta` inserts. */

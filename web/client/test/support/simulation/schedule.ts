@@ -14,6 +14,7 @@ const FIRST_LETTER_CODE = 0xac00;
 const SETTLE_MILLIS = 500;
 const TYPING: ActionName[] = [
   "typeWords",
+  "typeAndPaste",
   "typeInWord",
   "typeClause",
   "pressBackspace",

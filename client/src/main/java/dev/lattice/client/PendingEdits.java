@@ -145,7 +145,8 @@ final class PendingEdits {
                 last.continuation = hasInsert ? last.continuation : continuation;
                 last.delta = composed;
                 long seenSeq = Math.min(last.declared.seenSeq(), declared.seenSeq());
-                last.declared = new DeclaredEdit(composed, declared.screenSeq(), seenSeq);
+                boolean hasPaste = last.declared.hasPaste() || declared.hasPaste();
+                last.declared = new DeclaredEdit(composed, declared.screenSeq(), seenSeq, hasPaste);
                 return last.clientSeq;
             }
         }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the client tells the owner about the screen of each edit: a declaration, or at feature level 4 an original. */
 class DeclarationTest {
@@ -35,6 +37,19 @@ class DeclarationTest {
 
         assertThat(listDeclarations(socket)).containsExactly(createDeclaration(1, 1, null));
         assertThat(listSubmits(socket).get(0).declarationBytes()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "😀, false", "00, true"})
+    void flagsOnlyPasteAmongComposedKeys(String text, boolean hasFlag) {
+        fixture.openDocument("\n").listener.onClose("Connection reset");
+
+        fixture.submit(insertAt(0, "2"));
+        fixture.submit(insertAt(1, text));
+        fixture.submit(insertAt(1 + text.length(), "."));
+
+        FakeSocket socket = resumeAfter(createRemoteEntry(insertAt(0, "1")));
+        assertThat(listDeclarations(socket)).map(Declaration::isOffline).containsExactly(hasFlag);
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param seenSeq the last entry to which the author can have reacted, at most {@code screenSeq}
  * @param outline the edit as it applied to its screen, encoded by {@link OutlineCodec}. Null if that is the delta beside this declaration
  * @param isOpaque whether the client cannot declare sources, so that a deletion may be a part of a move
- * @param isOffline whether the client had no connection when a part of the edit was made
+ * @param isOffline whether a part of the edit was made without a connection, or pasted. Its author is then no typist who adapts to others
  * @param isUndo whether a part of the edit is an undo or a redo
  * @param isContinuation the edit's flag of that name. Only the owner sets it
  * @param firstReadableSeq the author may read every version from this one on. It may be 0 if that includes every version that is
