@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class DocumentStream extends TimerWheel.Task implements SubscriptionListener {
     static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** Silence starts an outage after 1 s. A cut in one direction takes longer to detect, which must not delay the clients' moves. */
+    private static final long MAX_SILENCE_NANOS = CUT_OFF_NANOS + TimeUnit.SECONDS.toNanos(1);
+
     /**
      * After this long without heartbeats every client has left, although a partition may hide that. Their sessions would
      * make the owners resubscribe and catch up every document once the partition heals.
@@ -438,7 +441,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         if (subscription.isDeferred()) {
             outageStartNanos = nowNanos;
         }
-        if (nowNanos - outageStartNanos < CUT_OFF_NANOS && !context.routes().isCutOff(documentId)) {
+        if (nowNanos - outageStartNanos < CUT_OFF_NANOS
+                && !context.routes().isCutOff(documentId)
+                && !context.routes().isOwnerSilentFor(documentId, MAX_SILENCE_NANOS)) {
             return;
         }
         boolean wasCutOff = cutOff;
