@@ -229,7 +229,7 @@ Four of these have no scripted test that fails without them: the distance of 64 
 
 **Failed:** the distance of 64 for every possible choice. Each HTTP edit in a document with a conflict is one, and a browser test found `!` marked a line away. It now needs a conflict's ID.
 
-**Still open:** a paste of one word directly after its user's keys counts as typing, because an input method gives the same call.
+**[Since fixed](bugs/paste-counts-as-typing.md):** a paste of one word directly after its user's keys counted as typing, because an input method gave the same call.
 
 ### Corrections of the oracle
 

@@ -245,6 +245,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [ninth-original-skipped](ninth-original-skipped.md) | an edit after eight pending originals was never checked |
 | [offline-dismissal-lost](offline-dismissal-lost.md) | a conflict that was kept offline returned after a reload |
 | [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
+| [one-way-cut-delays-moves](one-way-cut-delays-moves.md) | after a cut in one direction between two sites, edits waited over 5 s in 7% of the seeds |
 | [open-fails-at-long-round-trip](open-fails-at-long-round-trip.md) | a document does not open at a round trip of several seconds |
 | [open-mark-ignores-paste](open-mark-ignores-paste.md) | a mark stayed behind when its text was pasted elsewhere |
 | [operator-1](operator-1.md) | after a restore, a new replica lost each frozen or marked document |
@@ -265,6 +266,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [partial-cut-grows-mark](partial-cut-grows-mark.md) | a mark grew over unrelated clauses, or missed a pasted part |
 | [partial-snapshot-seq-0](partial-snapshot-seq-0.md) | an `OPEN` made a gateway load one snapshot repeatedly |
 | [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
+| [paste-counts-as-typing](paste-counts-as-typing.md) | another typist's space beside a pasted word was unmarked |
 | [paste-from-libreoffice](paste-from-libreoffice.md) | a paste from LibreOffice lost labels and tabs, and stored a part of a comment |
 | [paste-from-terminal-or-markdown](paste-from-terminal-or-markdown.md) | a paste kept `[32m`, or dropped struck text |
 | [paste-from-web-page](paste-from-web-page.md) | a paste from a web page changed numbers without a notice |
@@ -350,6 +352,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [salvage-needs-more-space](salvage-needs-more-space.md) | a damaged sequencer did not start with the documented free space |
 | [salvage-skips-readable-documents](salvage-skips-readable-documents.md) | four bad blocks cost 17 documents |
 | [scroll-anchor-lays-out-every-line](scroll-anchor-lays-out-every-line.md) | a scrolled editor stalled for up to a second in a busy room |
+| [second-paste-depends-on-owner](second-paste-depends-on-owner.md) | after an owner change, a second paste of one cut had fewer marks |
 | [second-undo-after-redo-unmarked](second-undo-after-redo-unmarked.md) | after one user's undo and redo of a shared deletion, the other's undo is unmarked |
 | [select-all-is-quadratic](select-all-is-quadratic.md) | Select All blocks the tab of a long contract |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
