@@ -30,6 +30,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 |---|---|
 | [coordinator-client](coordinator-client.md) | A new ZooKeeper session after each failure, instead of reconnection; the cost of many reconnections under TLS |
 | [coordinator-disks](coordinator-disks.md) | Preventing a coordinator with an old or empty disk from losing a write |
+| [coordinator-pre-vote](coordinator-pre-vote.md) | Keeping a coordinator that can send but not receive out of the election |
 | [placement](placement.md) | Balancing replicas, ownership and load, with hysteresis |
 | [drain](drain.md) | Which replicas move when a sequencer of a cell is drained or removed |
 | [editor-assets](editor-assets.md) | Loading the editor during a rolling upgrade, and while its gateway is down |

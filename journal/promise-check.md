@@ -496,7 +496,7 @@ The checker reported each of 21 corruptions, in two records. A fault is a kill, 
 d6d07fe9 has the final code. It differs from cae4cb14 only in the fix of the drain.
 
 - **A site that sends but receives nothing, if it has the leading coordinator.** The others notice after 1.5 s, but the sequencers then had no coordinator for 3.5 to 10.2 s, in seven cuts. No shard fails over meanwhile.
-  The probable cause is that the other two elect that member again, and wait the 4 s of `INIT_LIMIT_TICKS` for it. The simulator has no ZooKeeper, so `SiteTest` cannot show this. **It is not fixed.** The relay cuts bytes, not packets, so a real cut may differ.
+  The probable cause is that the other two elect that member again, and wait the 4 s of `INIT_LIMIT_TICKS` for it. The simulator has no ZooKeeper, so `SiteTest` cannot show this. It was [confirmed and fixed later](coordinator-pre-vote.md). The relay cuts bytes, not packets, so a real cut may differ.
 - **[A drain lost a zone](bugs/drain-loses-a-zone.md),** and `admin status` reported a healthy cluster. The directed scenario planned two replicas in one site for 128 shards on cae4cb14, and for none on d6d07fe9.
 
 | Other check | Commit | Result |
