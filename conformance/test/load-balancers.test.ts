@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { describe, test, type TestContext } from "node:test";
 import { DEPLOY_DIRECTORY } from "../src/cluster/cluster.js";
 import { LOAD_BALANCER_KINDS, LoadBalancer, type LoadBalancerKind } from "../src/cluster/load-balancer.js";
+import { RANGE_COUNT } from "../src/cluster/port-range.js";
 import { waitUntil } from "../src/time.js";
 
 const STREAM_PATH = "/v1/documents/deal-42/stream";
@@ -133,4 +134,19 @@ void test("haproxy allows 1,000 HTTP/2 streams per connection", async (context) 
   const { maxConcurrentStreams } = session.remoteSettings;
   session.destroy();
   assert.equal(maxConcurrentStreams, 1000);
+});
+
+// All suites on a machine share the ranges.
+void test("a stopped load balancer releases its port range", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "lattice-load-balancer-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const gateway = new MockGateway("gateway-1");
+  context.after(() => gateway.stop());
+  await once(gateway.server, "listening");
+  const gatewayAddresses = BOTH_IDS.map(() => `127.0.0.1:${(gateway.server.address() as AddressInfo).port}`);
+
+  for (let count = 0; count <= RANGE_COUNT; count++) {
+    const start = LoadBalancer.start({ kind: "nginx", deployDirectory: DEPLOY_DIRECTORY, directory, gatewayAddresses });
+    await assert.doesNotReject(start.then((balancer) => balancer.stop()));
+  }
 });

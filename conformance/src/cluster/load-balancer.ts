@@ -54,7 +54,8 @@ export class LoadBalancer {
   ) {}
 
   static async start({ kind, deployDirectory, directory, gatewayAddresses }: LoadBalancerOptions) {
-    const address = `127.0.0.1:${await reservePortRange()}`;
+    const portReservation = new AbortController();
+    const address = `127.0.0.1:${await reservePortRange(portReservation.signal)}`;
     const fileName = kind === "nginx" ? "nginx.conf" : "haproxy.cfg";
     const template = await readFile(join(deployDirectory, fileName), "utf8");
     await writeFile(join(directory, fileName), replaceAddresses(template, address, gatewayAddresses));
@@ -75,7 +76,10 @@ export class LoadBalancer {
     await once(child, "spawn");
     const killChild = () => child.kill("SIGKILL");
     process.on("exit", killChild);
-    child.on("exit", () => process.off("exit", killChild));
+    child.on("exit", () => {
+      process.off("exit", killChild);
+      portReservation.abort();
+    });
     const url = `http://${address}`;
     await waitUntil(`${kind} listens`, START_TIMEOUT_MILLIS, async () => {
       if (child.exitCode !== null) throw new Error(`${kind} has exited: ${await readFile(logFile, "utf8")}`);

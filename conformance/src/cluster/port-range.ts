@@ -5,17 +5,20 @@ import { createServer, type Server } from "node:net";
 
 export const PORT_COUNT = 200;
 const MIN_PORT = 20_000;
-const RANGE_COUNT = 60;
+export const RANGE_COUNT = 60;
 
-/** Reserves free loopback ports until this process exits, and returns the first. */
-export async function reservePortRange(): Promise<number> {
+/** Reserves free loopback ports until `signal` aborts or this process exits, and returns the first. */
+export async function reservePortRange(signal?: AbortSignal): Promise<number> {
   const firstIndex = randomInt(RANGE_COUNT);
   for (let index = firstIndex; index < firstIndex + RANGE_COUNT; index++) {
     const basePort = MIN_PORT + (index % RANGE_COUNT) * PORT_COUNT;
     const lockServer = await bindPort(basePort + PORT_COUNT - 1);
     if (lockServer === null) continue;
     const ports = Array.from({ length: PORT_COUNT - 1 }, (_, offset) => basePort + offset);
-    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) return basePort;
+    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) {
+      signal?.addEventListener("abort", () => lockServer.close());
+      return basePort;
+    }
     lockServer.close();
   }
   throw new Error(`No range of ${PORT_COUNT} free ports from port ${MIN_PORT}`);
