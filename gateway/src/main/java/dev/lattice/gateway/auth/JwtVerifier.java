@@ -21,6 +21,7 @@ import dev.lattice.protocol.comment.CommentThread;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.text.ParseException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.HashSet;
@@ -61,17 +62,18 @@ public final class JwtVerifier implements TokenVerifier {
 
     /** Accepts RSA and ECDSA signatures. The key set is cached for 5 minutes, and fetched again for an unknown key ID. */
     public static JwtVerifier forKeySet(URI keySetUrl, String issuer, String audience) {
-        return forKeySet(keySetUrl, issuer, audience, System::nanoTime);
+        return forKeySet(keySetUrl, issuer, audience, System::nanoTime, ProviderKeys.CALLER_TIMEOUT);
     }
 
-    static JwtVerifier forKeySet(URI keySetUrl, String issuer, String audience, LongSupplier nanoClock) {
+    static JwtVerifier forKeySet(
+            URI keySetUrl, String issuer, String audience, LongSupplier nanoClock, Duration callerTimeout) {
         boolean isLoopback = Arrays.asList("localhost", "127.0.0.1", "[::1]").contains(keySetUrl.getHost());
         if (!"https".equals(keySetUrl.getScheme()) && !("http".equals(keySetUrl.getScheme()) && isLoopback)) {
             throw new IllegalArgumentException("The key set URL must use https, or http on loopback: " + keySetUrl);
         }
         ProviderKeys keys;
         try {
-            keys = new ProviderKeys(keySetUrl.toURL(), nanoClock);
+            keys = new ProviderKeys(keySetUrl.toURL(), nanoClock, callerTimeout);
         } catch (MalformedURLException exception) {
             throw new IllegalArgumentException("Invalid key set URL: " + keySetUrl, exception);
         }

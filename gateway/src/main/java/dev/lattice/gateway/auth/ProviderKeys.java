@@ -46,7 +46,7 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
     private static final int TIMEOUT_MILLIS = 20_000;
 
     /** A caller occupies a thread that verifies tokens. A slower fetch continues, and a later caller takes its result. */
-    private static final int WAIT_MILLIS = 2_000;
+    static final Duration CALLER_TIMEOUT = Duration.ofSeconds(2);
 
     private static final int MAX_BYTES = 1 << 20;
     private static final Duration MIN_FETCH_INTERVAL = Duration.ofSeconds(5);
@@ -67,10 +67,10 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
     /** The value of {@link #startedFetchCount} from the start of the last successful fetch. */
     private volatile long successfulFetchNumber;
 
-    ProviderKeys(URL url, LongSupplier nanoClock) {
+    ProviderKeys(URL url, LongSupplier nanoClock, Duration callerTimeout) {
         this.nanoClock = nanoClock;
         startNanos = nanoClock.getAsLong();
-        JWKSource<SecurityContext> source = JWKSourceBuilder.create(new Fetcher(url))
+        JWKSource<SecurityContext> source = JWKSourceBuilder.create(new Fetcher(url, callerTimeout))
                 .rateLimited(MIN_FETCH_INTERVAL.toMillis())
                 .outageTolerant(OUTAGE_TOLERANCE.toMillis())
                 .build();
@@ -126,10 +126,12 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
         private final ResourceRetriever retriever =
                 new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
         private final URL url;
+        private final Duration callerTimeout;
         private @Nullable Fetch pendingFetch;
 
-        Fetcher(URL url) {
+        Fetcher(URL url, Duration callerTimeout) {
             this.url = url;
+            this.callerTimeout = callerTimeout;
         }
 
         @Override
@@ -143,7 +145,7 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
                     : pendingFetch;
             pendingFetch = fetch;
             try {
-                JWKSet keys = fetch.keys().get(WAIT_MILLIS, TimeUnit.MILLISECONDS);
+                JWKSet keys = fetch.keys().get(callerTimeout.toMillis(), TimeUnit.MILLISECONDS);
                 pendingFetch = null;
                 successfulFetchNumber = fetch.number();
                 return keys;

@@ -36,6 +36,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +90,7 @@ class JwtVerifierTest {
             return body;
         });
         try {
-            JwtVerifier keySetVerifier = createKeySetVerifier(provider);
+            JwtVerifier keySetVerifier = JwtVerifier.forKeySet(getKeySetUrl(provider), "issuer", "audience");
             assertThat(keySetVerifier.hasKeys()).isFalse();
             canAnswer.complete(true);
 
@@ -143,11 +144,7 @@ class JwtVerifierTest {
         var nowNanos = new AtomicLong();
         HttpServer provider = startProvider(body::get);
         try {
-            JwtVerifier keySetVerifier = JwtVerifier.forKeySet(
-                    URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys"),
-                    "issuer",
-                    "audience",
-                    nowNanos::get);
+            JwtVerifier keySetVerifier = createKeySetVerifier(provider, nowNanos::get);
             assertThat(keySetVerifier.verifyToken(signWithKey(oldKey)).user()).isEqualTo("alice");
             body.set(new JWKSet(createKey("new")).toString());
             nowNanos.set(Duration.ofSeconds(301).toNanos());
@@ -314,8 +311,16 @@ class JwtVerifierTest {
     }
 
     private static JwtVerifier createKeySetVerifier(HttpServer provider) {
-        return JwtVerifier.forKeySet(
-                URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys"), "issuer", "audience");
+        return createKeySetVerifier(provider, System::nanoTime);
+    }
+
+    /** Its callers wait until a fetch ends, since a JVM's first fetch can outlast {@link ProviderKeys#CALLER_TIMEOUT}. */
+    private static JwtVerifier createKeySetVerifier(HttpServer provider, LongSupplier nanoClock) {
+        return JwtVerifier.forKeySet(getKeySetUrl(provider), "issuer", "audience", nanoClock, Duration.ofMinutes(1));
+    }
+
+    private static URI getKeySetUrl(HttpServer provider) {
+        return URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys");
     }
 
     private static void assertRefused(JwtVerifier verifier, String token, ErrorCode expectedCode) {
