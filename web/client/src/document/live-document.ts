@@ -147,6 +147,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     try {
       this.#session.stream.connectInTurn(() => loading.handleProgress());
       await loading.waitUntilLoaded();
+      // No screen has had the versions between the snapshot and this one.
+      this.#editor.resetSeenEntries();
     } catch (error) {
       this.close();
       throw error;

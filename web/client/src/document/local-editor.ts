@@ -183,8 +183,13 @@ export class LocalEditor {
     return { ...local, edit: local.edit.compose(edit) };
   }
 
-  handleSnapshot(): void {
+  /** Counts all of the current version as seen. */
+  resetSeenEntries(): void {
     this.#seenEntries.reset(this.#state.seq);
+  }
+
+  handleSnapshot(): void {
+    this.resetSeenEntries();
     this.reset();
   }
 

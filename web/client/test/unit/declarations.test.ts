@@ -48,6 +48,25 @@ describe("seenSeq", () => {
     await expectDeclarations(cluster, [{ screenSeq: 2, seenSeq }]);
   });
 
+  it("includes the entries that arrive while an opening waits for recovered edits", async () => {
+    const cluster = new FakeCluster(TEXT);
+    cluster.latencyMillis = 100;
+    const store = new MemoryStore();
+    const crashedTab = await cluster.openDocument({ store });
+    crashedTab.disconnect();
+    applyChange(crashedTab, "[250|300]");
+    await advanceTime(1);
+    store.crashTab();
+    crashedTab.close();
+    const typing = setInterval(() => cluster.appendRemoteEdit(insertAt(0, "x")), 50);
+    const alice = await cluster.openDocument({ store: store.openTab() });
+    clearInterval(typing);
+    const { seq } = alice;
+    void alice.submit(insertAt(0, "y"));
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.submissions.at(-1)!.declaration).toEqual(encodeDeclaration({ screenSeq: seq, seenSeq: seq }));
+  });
+
   it("stays that of a run's first key for 10 s, and restarts after a pause or elsewhere", async () => {
     const { cluster, alice } = await openPair(TEXT, 5);
     void typeKeys(alice, 0, "abcdefgh", 1500);
