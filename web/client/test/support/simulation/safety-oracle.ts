@@ -89,23 +89,29 @@ function listAttributeValues(ops: Delta["ops"], name: string): unknown[] {
   return values;
 }
 
-/** Returns each word, and each character with the two beside it in its line. */
+/** Returns the last occurrence of each fragment. Only duplicated letters give it several. */
 export function listFragments(text: string): Fragments {
   const cached = fragmentsByText.get(text);
   if (cached !== undefined) return cached;
   if (fragmentsByText.size === MAX_CACHED_TEXT_COUNT) fragmentsByText.clear();
-  const fragments = new Map<string, Range>();
+  const fragments = new Map(listOccurrences(text));
   fragmentsByText.set(text, fragments);
+  return fragments;
+}
+
+/** Returns each word, and each character with the two beside it in its line. */
+function listOccurrences(text: string): [key: string, range: Range][] {
+  const occurrences: [string, Range][] = [];
   for (let index = 0; index < text.length; index++) {
     const triple = (text[index - 1] ?? "\n") + text.slice(index, index + 2);
     if (text[index] !== "\n" && /\S/.test(triple)) {
-      fragments.set(`triple:${triple}`, { start: Math.max(index - 1, 0), end: index + 2 });
+      occurrences.push([`triple:${triple}`, { start: Math.max(index - 1, 0), end: index + 2 }]);
     }
   }
   for (const { 0: word, index } of text.matchAll(/\S+/g)) {
-    fragments.set(`word:${word}`, { start: index, end: index + word.length });
+    occurrences.push([`word:${word}`, { start: index, end: index + word.length }]);
   }
-  return fragments;
+  return occurrences;
 }
 
 export function describeAction(content: Delta, delta: Delta, context: ActionContext): Action {
@@ -128,10 +134,11 @@ export function describeAction(content: Delta, delta: Delta, context: ActionCont
     return true;
   };
   const writtenKeys: string[] = [];
+  for (const [key, { start, end }] of context.dismissed === undefined ? [] : listOccurrences(after.text)) {
+    if (start <= dismissed.end && dismissed.start <= end) writtenKeys.push(key);
+  }
   for (const [key, { start, end }] of listFragments(after.text)) {
-    if (context.dismissed !== undefined && start <= dismissed.end && dismissed.start <= end) {
-      writtenKeys.push(key);
-    } else if (!context.isBlind && !isUnchanged(beforeFragments.get(key), { start, end })) {
+    if (!context.isBlind && !isUnchanged(beforeFragments.get(key), { start, end })) {
       const letters = Array.from(after.text.slice(start, end).replace(/\s/g, ""));
       const isOld = oldFragments?.has(key) && letters.every((letter) => returned.has(letter));
       // Its user knows a letter that the edit inserts, even if the screen has an unseen copy of it.
