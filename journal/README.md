@@ -108,6 +108,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [conflict-detection](conflict-detection.md) | The detector in the SDK of 0.2.0, since replaced |
 | [conflict-checks](conflict-checks.md) | Comparing real versions on the owner: originals, wordings and marks |
 | [conflict-review](conflict-review.md) | An independent review in three browsers and by seeded negotiations, its fixes, and what remains |
+| [id-links](id-links.md) | Text that repeats other text under new IDs, and the misses of the searches after it |
 | [declared-edits](declared-edits.md) | The detector: outlines, identities, text that nobody wrote, each rule's gain, and the earlier detector beside it |
 | [conflict-worker](conflict-worker.md) | Running the detector on the owner: when a check is due, lazy checkpoints, freezes, level 4 |
 | [level-4-conflicts](level-4-conflicts.md) | Provenances and checkpoints in records that release 0.4.0 stores and never reads |

@@ -276,3 +276,5 @@ The last run took 762 s on ten shared cores, and checked 1,607,660 versions, of 
 A wording has new IDs, and every link to the old ones is by position. Giving a choice the IDs of its wording would end the last two, and most of the choices' misses above.
 
 With the first of those fixed, the release's code then ran 202,800 new schedules from seeds 1300000001 and 1300100001 without a miss, 52,911 of them with a failover. At one miss in 120,000 that happens about one time in five, so it does not show that the other two are gone.
+
+[Both were fixed later](id-links.md), without giving a choice those IDs.
