@@ -285,6 +285,43 @@ class ConflictTest {
     }
 
     @Test
+    void answersAListWithoutAPauseAfterAPeriodicRound() {
+        var fixture = ConflictFixture.createWithConflict(Channel.DECLARED_STREAM);
+        fixture.node.runForMillis(3000);
+        long checkCount = fixture.node.getMetric("conflict.checks");
+        fixture.saveEdit("carol", 1, Delta.insertAt(5, "1"), References.NONE);
+        assertThat(fixture.node.simulation.runUntil(
+                        () -> fixture.node.getMetric("conflict.checks") > checkCount, Duration.ofSeconds(1)))
+                .isTrue();
+        long startNanos = fixture.node.simulation.getNanoTime();
+
+        fixture.getOnlyConflict();
+
+        assertThat(Duration.ofNanos(fixture.node.simulation.getNanoTime() - startNanos))
+                .isLessThan(Duration.ofMillis(25));
+    }
+
+    @Test
+    void logsADueCheckpointOnlyAfterTheAnswerToAList() {
+        var fixture = ConflictFixture.createWithConflict(Channel.DECLARED_STREAM);
+        fixture.node.runForMillis(3000);
+        // The rounds of these edits are due at 0 ms, with a checkpoint, at 900 ms, and 210 ms after that.
+        fixture.saveEdit("carol", 1, Delta.insertAt(5, "1"), References.NONE);
+        fixture.node.runForMillis(900);
+        fixture.saveEdit("dave", 1, Delta.insertAt(5, "2"), References.NONE);
+        fixture.node.runForMillis(30);
+        fixture.saveEdit("erin", 1, Delta.insertAt(5, "3"), References.NONE);
+        fixture.node.runForMillis(120);
+        long checkpointCount = countCheckpoints(fixture);
+
+        fixture.getOnlyConflict();
+        assertThat(countCheckpoints(fixture)).isEqualTo(checkpointCount);
+
+        fixture.node.runForMillis(300);
+        assertThat(countCheckpoints(fixture)).isEqualTo(checkpointCount + 1);
+    }
+
+    @Test
     void readsNoSnapshotForACheckInAnActiveDocument() {
         var fixture = new ConflictFixture("Pay 250 now");
         fixture.saveEdit("carol", 1, Delta.insertAt(11, "."), References.NONE);
@@ -296,6 +333,12 @@ class ConflictTest {
         assertThat(fixture.listConflicts("")).hasSize(1);
         assertThat(fixture.node.getMetric("snapshot.reads")).isEqualTo(snapshotCount);
         assertThat(fixture.node.getMetric("conflict.snapshot.reads")).isZero();
+    }
+
+    private static long countCheckpoints(ConflictFixture fixture) {
+        return fixture.log.listRecords().stream()
+                .filter(LogRecord.DisputeCheckpoint.class::isInstance)
+                .count();
     }
 
     private static MarkChanges takeChanges(ConflictFixture fixture) {

@@ -37,6 +37,10 @@ final class ConflictWorker implements DocumentLog.Listener {
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A request does not wait for a checkpoint and its commit, unless requests leave no other round for that. */
+    private static final long AWAITED_STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -65,6 +69,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
     private long lastRoundNanos;
+    private long lastQueryRoundNanos;
     private long lastStoreNanos;
     private long lastCommitNanos;
     private long retryNanos;
@@ -77,8 +82,9 @@ final class ConflictWorker implements DocumentLog.Listener {
         loop = workers.loop;
         announcer = new MarkAnnouncer(document, workers.metrics);
         long nowNanos = loop.getNanoTime();
-        lastStoreNanos = nowNanos - STORE_INTERVAL_NANOS;
+        lastStoreNanos = nowNanos - AWAITED_STORE_INTERVAL_NANOS;
         lastRoundNanos = nowNanos - ROUND_INTERVAL_NANOS;
+        lastQueryRoundNanos = lastRoundNanos;
         lastCommitNanos = nowNanos;
         retryNanos = nowNanos;
         document.addListener(this);
@@ -149,7 +155,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     private long findRoundDelay(long nowNanos) {
         Result result = lastResult;
         if (!waitingQueries.isEmpty()) {
-            return Math.max(lastRoundNanos + QUERY_INTERVAL_NANOS, retryNanos) - nowNanos;
+            return Math.max(lastQueryRoundNanos + QUERY_INTERVAL_NANOS, retryNanos) - nowNanos;
         } else if (result == null) {
             boolean isNeeded = document.hasPendingCheck() || lastCommitNanos > lastRoundNanos;
             // A checker that starts after the load uses its versions, instead of reading the same entries.
@@ -185,8 +191,9 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     private void runRound() {
+        long storeIntervalNanos = runningQueries.isEmpty() ? STORE_INTERVAL_NANOS : AWAITED_STORE_INTERVAL_NANOS;
         boolean storesState = runningQueries.stream().anyMatch(ConflictQuery::needsCommit)
-                || loop.getNanoTime() - lastStoreNanos >= STORE_INTERVAL_NANOS;
+                || loop.getNanoTime() - lastStoreNanos >= storeIntervalNanos;
         var round = new Round(
                 document.getCommittedSeq(),
                 document.getCommittedHead().conflicts(),
@@ -325,6 +332,9 @@ final class ConflictWorker implements DocumentLog.Listener {
             return;
         }
         lastRoundNanos = loop.getNanoTime();
+        if (!runningQueries.isEmpty()) {
+            lastQueryRoundNanos = lastRoundNanos;
+        }
         announcer.announceChanges(result.seq(), result.conflicts(), lastRoundNanos);
         boolean needsHold = answerQueries(result);
         document.releaseEdits();
