@@ -19,4 +19,7 @@ A snapshot thread can write after `stop` has returned. A leader that is shut dow
 **Rejected.** A lock around each transaction leaves one that has not started yet. Clearing the tree during the shutdown would let a leader send an empty one to a follower that is still connected.
 Letting the peer's own thread end the term, without closing its socket, would make a follower acknowledge an unfinished synchronization.
 
-**Test.** `TermEndTest` pauses the commit thread at both points, and applies an unlogged transaction. Without the fix, its three tests fail with CI's message, the old value, and a record that the files lack. The snapshot thread and the late server start have no test.
+**Test.** `TermEndTest` pauses the commit thread at both points, and applies an unlogged transaction. Without the fix, these three tests fail with CI's message, the old value, and a record that the files lack. The snapshot thread has no test.
+
+**Two bugs in the first fix,** which 44 runs of the module's tests missed and a second reader found. Stopping the late server replayed files that were already closed, and threw in 8 of 40 stops just after an election.
+A discarded tree made the member report cluster ID 0 until its next quorum, so it could not adopt a replacement's address. `TermEndTest` has a test for each.

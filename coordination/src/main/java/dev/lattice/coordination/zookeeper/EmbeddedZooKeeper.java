@@ -1,5 +1,6 @@
 package dev.lattice.coordination.zookeeper;
 
+import dev.lattice.runtime.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class EmbeddedZooKeeper {
     private final MemberDatabase database;
     private final ServerThreads threads;
     private volatile @Nullable ZooKeeperServer lastLeaderServer;
+    private volatile long clusterId = ClusterIdentity.UNKNOWN_ID;
 
     /** Call on a thread of {@code threads}. */
     EmbeddedZooKeeper(
@@ -150,8 +152,13 @@ final class EmbeddedZooKeeper {
         return peer.getPeerState() == QuorumPeer.ServerState.LOOKING;
     }
 
+    /** Returns the last known ID while the tree is empty, as it is until a discarded one is reloaded. */
     long readClusterId() {
-        return DatabaseCheck.readClusterId(database.getDataTree());
+        long storedId = DatabaseCheck.readClusterId(database.getDataTree());
+        if (storedId != ClusterIdentity.UNKNOWN_ID) {
+            clusterId = storedId;
+        }
+        return clusterId;
     }
 
     boolean isLeader() {
@@ -188,7 +195,8 @@ final class EmbeddedZooKeeper {
         // A leader shuts down only once, which may have been just before it started its server.
         ZooKeeperServer leaderServer = lastLeaderServer;
         if (leaderServer != null) {
-            leaderServer.shutdown();
+            // The files are closed, and only a full shutdown does not replay them.
+            leaderServer.shutdown(/* fullyShutDown= */ true);
         }
         threads.joinWriters();
     }

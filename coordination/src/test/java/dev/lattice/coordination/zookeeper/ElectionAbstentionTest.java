@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,9 +21,10 @@ class ElectionAbstentionTest {
         List<EmbeddedZooKeeper> servers = new ArrayList<>();
         try (var ensemble = new TestEnsemble(directory, 3, null)) {
             try {
-                servers.add(startServer(ensemble, 2, new ElectionAbstention(isReachable::get, () -> 0)));
-                servers.add(startServer(ensemble, 1, new ElectionAbstention(() -> true, () -> 0)));
-                servers.add(startServer(ensemble, 0, new ElectionAbstention(() -> true, () -> 0)));
+                servers.add(ensemble.startServer(
+                        2, new ServerThreads(), new ElectionAbstention(isReachable::get, () -> 0)));
+                servers.add(ensemble.startServer(1, new ServerThreads(), new ElectionAbstention(() -> true, () -> 0)));
+                servers.add(ensemble.startServer(0, new ServerThreads(), new ElectionAbstention(() -> true, () -> 0)));
                 TestEnsemble.waitUntil(
                         () -> servers.get(1).isServing() && servers.get(2).isServing(), "the other members serve");
                 assertThat(servers.get(0).isSearchingForLeader()).isTrue();
@@ -58,21 +58,5 @@ class ElectionAbstentionTest {
         abstention.waitUntilEligible();
 
         assertThat(pollCount.get() - 1).isEqualTo(expectedSeconds);
-    }
-
-    private static EmbeddedZooKeeper startServer(TestEnsemble ensemble, int index, ElectionAbstention abstention)
-            throws Exception {
-        try (var disk = new MemberDisk(ensemble.getDataDirectory(index))) {
-            disk.initializeDatabase();
-            var threads = new ServerThreads();
-            var start = new FutureTask<>(() -> new EmbeddedZooKeeper(
-                    ensemble.getEnsemble(),
-                    ensemble.getEnsemble().members().get(index),
-                    disk.getDatabaseDirectory(),
-                    threads,
-                    abstention));
-            threads.createThread(start, "start").start();
-            return start.get();
-        }
     }
 }

@@ -3,12 +3,15 @@ package dev.lattice.coordination.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
@@ -19,6 +22,7 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.CommitProcessor;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.txn.CreateTxn;
 import org.apache.zookeeper.txn.TxnHeader;
@@ -139,12 +143,7 @@ class TermEndTest {
             ensemble.writeNode("saved");
             QuorumPeer peer = findPeer(ensemble, 0);
             ZooKeeperServer server = peer.getActiveServer();
-            // The server's monitor delays the next election until the transaction is applied.
-            synchronized (server) {
-                server.shutdown();
-                long zxid = server.getZKDatabase().getDataTreeLastProcessedZxid() + 1;
-                server.processTxn(createRequest(zxid, "/unlogged"));
-            }
+            endTermWithUnloggedTransaction(server);
 
             TestEnsemble.waitUntil(() -> peer.getActiveServer() != server, "the term has ended");
             ensemble.writeNode("later");
@@ -156,6 +155,59 @@ class TermEndTest {
             try (var disk = new MemberDisk(ensemble.getDataDirectory(0))) {
                 assertThat(disk.recoverDatabase()).isNotNull();
             }
+        }
+    }
+
+    @Test
+    void clusterIdRemainsKnownWhileTreeIsDiscarded() throws Exception {
+        var isReachable = new AtomicBoolean(true);
+        try (var ensemble = new TestEnsemble(directory, 1, null)) {
+            EmbeddedZooKeeper member =
+                    ensemble.startServer(0, new ServerThreads(), new ElectionAbstention(isReachable::get, () -> 0));
+            try {
+                try (var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+                    admin.putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(77, 1));
+                }
+                assertThat(member.readClusterId()).isEqualTo(77);
+                isReachable.set(false);
+                ZooKeeperServer server = findPeer(ensemble, 0).getActiveServer();
+
+                endTermWithUnloggedTransaction(server);
+
+                TestEnsemble.waitUntil(() -> !server.getZKDatabase().isInitialized(), "the tree is discarded");
+                assertThat(member.readClusterId()).isEqualTo(77);
+            } finally {
+                member.stop();
+            }
+        }
+    }
+
+    @Test
+    void stopsServerThatLeaderStartedAfterItsShutdown() throws Exception {
+        var threads = new ServerThreads();
+        try (var ensemble = new TestEnsemble(directory, 1, null)) {
+            EmbeddedZooKeeper member = ensemble.startServer(0, threads, new ElectionAbstention(() -> true, () -> 0));
+            TestEnsemble.waitUntil(member::isServing, "the member leads");
+            ZooKeeperServer server = findPeer(ensemble, 0).getActiveServer();
+            member.stop();
+            ((LeaderZooKeeperServer) server).createSessionTracker();
+            var lateStart = new FutureTask<>(server::startup, null);
+            threads.createThread(lateStart, "late-start").start();
+            lateStart.get();
+            assertThat(server.isRunning()).isTrue();
+
+            member.stop();
+
+            assertThat(server.isRunning()).isFalse();
+        }
+    }
+
+    private static void endTermWithUnloggedTransaction(ZooKeeperServer server) {
+        // The server's monitor delays the next election until the transaction is applied.
+        synchronized (server) {
+            server.shutdown();
+            long zxid = server.getZKDatabase().getDataTreeLastProcessedZxid() + 1;
+            server.processTxn(createRequest(zxid, "/unlogged"));
         }
     }
 

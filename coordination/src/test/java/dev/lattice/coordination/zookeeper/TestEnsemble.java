@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -88,6 +89,17 @@ final class TestEnsemble implements AutoCloseable {
             var settings = new CoordinatorSettings(
                     getEnsemble(), members.get(index).toString(), getDataDirectory(index), PlacementSettings.DEFAULTS);
             nodes.put(index, CoordinatorNode.start(settings, loop, new SimpleMeterRegistry()));
+        }
+    }
+
+    /** Starts a member's ZooKeeper server on a new database, without a supervisor. The caller stops it. */
+    EmbeddedZooKeeper startServer(int index, ServerThreads threads, ElectionAbstention abstention) throws Exception {
+        try (var disk = new MemberDisk(getDataDirectory(index))) {
+            disk.initializeDatabase();
+            var start = new FutureTask<>(() -> new EmbeddedZooKeeper(
+                    getEnsemble(), members.get(index), disk.getDatabaseDirectory(), threads, abstention));
+            threads.createThread(start, "start").start();
+            return start.get();
         }
     }
 
