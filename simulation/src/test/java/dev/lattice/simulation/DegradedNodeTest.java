@@ -190,6 +190,28 @@ class DegradedNodeTest {
         assertThat(cell.context.getPathCounts()).doesNotContainKey(EVICTIONS + "gateway");
     }
 
+    /** The sequencer reports the gateway as slow until its link counts as silent. */
+    @Test
+    void sequencerThatStopsReceivingFromGatewayDoesNotDegradeIt() {
+        ClusterRun cell = startRun(1, 1, 3);
+        GatewayHost gateway = cell.cluster.getGateways().get(0);
+        for (int count = 0; count < 2; count++) {
+            gateway.pause();
+            cell.runFor(Duration.ofMillis(300));
+            gateway.resume();
+            cell.runFor(Duration.ofSeconds(2));
+        }
+
+        cell.cluster
+                .getNetwork()
+                .blockRoute(gateway.getName(), cell.cluster.getSequencers().get(0).getName());
+
+        for (int count = 0; count < 100; count++) {
+            cell.runFor(Duration.ofMillis(50));
+            assertThat(gateway.isDegraded()).isFalse();
+        }
+    }
+
     @Test
     void outsideObserversEvictSequencerOfCellWithoutGateways() {
         ClusterRun cells = startRun(1, 4, 2);

@@ -245,11 +245,22 @@ public final class HealthMonitor {
                 long rank = ranks.isEmpty() ? PREFERRED_RANK : 1;
                 report.forEach(nodeId -> ranks.putIfAbsent(nodeId, rank));
             }
+            ranks.keySet().removeIf(nodeId -> !listDegradedInCell().contains(nodeId) && !hasReceivingReporter(nodeId));
         } else if (!degradedObserved.isEmpty()) {
             reports.forEach(report -> report.forEach(nodeId -> ranks.merge(nodeId, 1L, Long::sum)));
             ranks.values().removeIf(reportCount -> MAX_SLOW_SHARE_DIVISOR * reportCount < reports.size());
         }
         return ranks;
+    }
+
+    /**
+     * Returns whether an observer that still answers probes reports {@code nodeId}. One that receives nothing, but can send,
+     * takes its links for slow until they count as silent.
+     */
+    private boolean hasReceivingReporter(String nodeId) {
+        return !selectReporters(link -> link.report.outliers().containsKey(nodeId)
+                        && !link.meter.isReplyOverdue(loop.getNanoTime(), OutlierDetector.SLOW_NANOS))
+                .isEmpty();
     }
 
     /** Returns one link to each node that satisfies {@code condition} and whose report is current. */

@@ -61,6 +61,11 @@ public final class LatencyMeter {
                 isTimedProbePending() && timedProbeStartNanos >= sinceNanos ? nowNanos - timedProbeStartNanos : 0);
     }
 
+    /** Returns whether a probe has been unanswered for {@code marginNanos} longer than the latest round trip. */
+    boolean isReplyOverdue(long nowNanos, long marginNanos) {
+        return getLatencyNanos(nowNanos) > lastRoundTripNanos + marginNanos;
+    }
+
     private boolean isTimedProbePending() {
         return replyCount < timedProbeNumber;
     }
