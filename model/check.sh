@@ -15,6 +15,8 @@ readonly FIRST_OWNER="DELEGATORS=1 ABSENT_NODES=4 SUCCESSORS=0"
 readonly FIRST_DELEGATION="$DELEGATION $FIRST_OWNER"
 readonly RESUMED_OWNER="$FIRST_DELEGATION RESUMED_NODES=1"
 readonly RESUMED_FOLLOWER="$FIRST_DELEGATION RESUMED_NODES=2"
+readonly TWO_DELEGATES="$RESUME $FIRST_OWNER RESUMED_NODES=1 MAX_DELEGATION_COUNT=2 DELEGATE_COUNT=2 \
+LATER_ABSENT_NODES=2 CLAIMANTS=4 SAVES_FIRST_DELEGATION"
 readonly MOVE="NODE_COUNT=5 MOVE_TARGET=28 MAX_EDIT_COUNT=0"
 readonly LOSS="$MOVE COORDINATOR_ROLLBACK"
 readonly LOST_START="$LOSS CLAIMANTS=2 SUCCESSORS=0 RESTORED_RECORDS=1"
@@ -26,6 +28,7 @@ readonly INSTANCE_TABLE="\
 failover                small holds $FAILOVER
 resume                  small holds $RESUME
 delegation              small holds $FIRST_DELEGATION
+two-delegates           small holds $TWO_DELEGATES
 move                    small holds $MOVE MAX_RECORD_COUNT=4
 lost-writes             small holds $LOSS MAX_RECORD_COUNT=4
 lost-start-of-move      small holds $LOST_START MAX_RECORD_COUNT=5
@@ -49,6 +52,7 @@ no-in-sync-fork-check   small fails $RESUMED_OWNER NO_IN_SYNC_FORK_CHECK
 no-closing-fence        small fails $RESUMED_OWNER NO_CLOSING_FENCE
 no-closing-check        small fails $RESUMED_OWNER NO_CLOSING_ROLLBACK_CHECK
 no-closing-position     small fails $RESUMED_FOLLOWER NO_CLOSING_POSITION
+no-reuse-fence          small fails $TWO_DELEGATES NO_REUSE_FENCE
 early-positions         small fails $RESUMED_OWNER EARLY_POSITIONS
 no-value-comparison     small fails $LOST_CANCEL MAX_RECORD_COUNT=7 NO_VALUE_COMPARISON
 no-later-record-check   small fails $LOST_START MAX_RECORD_COUNT=5 NO_LATER_RECORD_CHECK

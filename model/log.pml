@@ -35,6 +35,13 @@
 #ifndef ABSENT_NODES
 #define ABSENT_NODES 63
 #endif
+/* With several delegates, the first delegation has all, and a later one has the last and leaves out one of these nodes. */
+#ifndef DELEGATE_COUNT
+#define DELEGATE_COUNT 1
+#endif
+#ifndef LATER_ABSENT_NODES
+#define LATER_ABSENT_NODES ABSENT_NODES
+#endif
 /* Both counts include the initial one. */
 #ifndef MAX_RECORD_COUNT
 #define MAX_RECORD_COUNT 3
@@ -87,10 +94,11 @@ typedef Record {
 
 typedef Delegation {
   byte epoch;
-  byte inSync
+  byte inSync;
+  byte delegates
 }
 
-/* One delegate stands for all of a delegation: a commit needs each of them, and a fence any one. */
+/* A commit needs each delegate of its delegation, and a fence any one. */
 typedef Delegate {
   byte fencedEpoch;       /* It refuses the delegations of lower epochs, */
   byte fencedDelegations; /* and these. */
@@ -109,6 +117,7 @@ typedef Node {
   bool followsServedRecord;
   byte witnessed;         /* What a takeover has read from the coordinators, or NONE. */
   byte delegations;       /* Those that a takeover has read and not fenced, or the one that an owner uses. */
+  byte unfencedDelegates; /* Those that an owner has used, and that have not answered a fence since. */
   byte answers[NODE_COUNT] /* Each member's log as of its fence reply or its last acknowledgement, or NONE. */
 }
 
@@ -127,7 +136,7 @@ byte storedDelegations;
 
 Delegation delegations[MAX_DELEGATION_COUNT + 1];
 byte delegationCount;
-Delegate delegate;
+Delegate delegates[DELEGATE_COUNT];
 
 Node snapshot;
 byte snapshotNode = NONE;
@@ -139,7 +148,7 @@ byte exposedNode = NONE;
 byte lastCommit;
 
 /* The parameters of a step, which are 0 between steps. */
-byte node, peer, choice;
+byte node, peer, choice, delegateId;
 hidden byte first, second, nodeSet, candidates, forkCount, highest, isAllowed, hasFork;
 
 #define CONTAINS(log, entry) HAS(entries[log].prefix, entry)
@@ -164,6 +173,7 @@ hidden byte first, second, nodeSet, candidates, forkCount, highest, isAllowed, h
 #endif
 
 #define SELF nodes[node]
+#define DELEGATE delegates[delegateId]
 #define OWN_RECORD records[SELF.record]
 #define CAN_PROMISE(id, newEpoch, newOwner) \
   (nodes[id].promisedEpoch < newEpoch || (nodes[id].promisedEpoch == newEpoch && nodes[id].promisedOwner == newOwner))
@@ -249,6 +259,7 @@ inline resignRole(id) {
   nodes[id].isServing = false;
   nodes[id].followsServedRecord = false;
   nodes[id].delegations = 0;
+  nodes[id].unfencedDelegates = 0;
   clearAnswers(id)
 }
 
@@ -377,16 +388,20 @@ inline readWitnesses() {
   }
 }
 
+#define IS_READ_DELEGATE(id) (HAS(SELF.delegations, id) && HAS(delegations[id].delegates, delegateId))
+
 /* DelegationFence */
 inline fenceDelegate() {
   d_step {
-    SELF.role == TAKEOVER && SELF.delegations != 0;
+    SELF.role == TAKEOVER && (IS_READ_DELEGATE(0) || IS_READ_DELEGATE(MAX_DELEGATION_COUNT > 1));
 #ifndef NO_DELEGATE_FENCE
-    delegate.fencedEpoch = (delegate.fencedEpoch < OWN_RECORD.epoch -> OWN_RECORD.epoch : delegate.fencedEpoch);
+    DELEGATE.fencedEpoch = (DELEGATE.fencedEpoch < OWN_RECORD.epoch -> OWN_RECORD.epoch : DELEGATE.fencedEpoch);
 #endif
-    SELF.witnessed = (IS_AFTER(delegate.position, SELF.witnessed) -> delegate.position : SELF.witnessed);
-    SELF.delegations = 0;
-    printf("node %d fences the delegate, whose position is %d\n", node, delegate.position)
+    SELF.witnessed = (IS_AFTER(DELEGATE.position, SELF.witnessed) -> DELEGATE.position : SELF.witnessed);
+    for (first : 0 .. delegationCount - 1) {
+      SELF.delegations = SELF.delegations & ~(HAS(delegations[first].delegates, delegateId) -> BIT(first) : 0)
+    }
+    printf("node %d fences delegate %d, whose position is %d\n", node, delegateId, DELEGATE.position)
   }
 }
 
@@ -547,13 +562,24 @@ inline publishCommit(entry) {
 
 /* An owner has at most one delegation, and an instance at most two. */
 #define OWN_DELEGATION delegations[SELF.delegations >> 1]
-#define DELEGATE_ACCEPTS (delegate.fencedEpoch <= OWN_RECORD.epoch && (delegate.fencedDelegations & SELF.delegations) == 0)
+#define ACCEPTS_POSITION(id) \
+  (delegates[id].fencedEpoch <= OWN_RECORD.epoch && (delegates[id].fencedDelegations & SELF.delegations) == 0)
+#define DELEGATE_ACCEPTS (HAS(OWN_DELEGATION.delegates, delegateId) && ACCEPTS_POSITION(delegateId))
+#define NEXT_DELEGATES (delegationCount == 0 -> BIT(DELEGATE_COUNT) - 1 : BIT(DELEGATE_COUNT - 1))
+#ifdef NO_REUSE_FENCE
+#define CAN_USE_DELEGATES true
+#else
+#define CAN_USE_DELEGATES ((SELF.unfencedDelegates & NEXT_DELEGATES) == 0)
+#endif
 
 /* Delegator.openDelegation, for an in-sync set without node `peer`. */
 inline openDelegation() {
   d_step {
     SELF.role == OWNER && SELF.delegations == 0 && delegationCount < MAX_DELEGATION_COUNT && !IS_EXPOSED &&
-    HAS(DELEGATORS, node) && HAS(MEMBERS(SELF.record) & ABSENT_NODES, peer);
+    HAS(DELEGATORS, node) && CAN_USE_DELEGATES &&
+    HAS(MEMBERS(SELF.record) & (delegationCount == 0 -> ABSENT_NODES : LATER_ABSENT_NODES), peer);
+    delegations[delegationCount].delegates = NEXT_DELEGATES;
+    SELF.unfencedDelegates = SELF.unfencedDelegates | NEXT_DELEGATES;
     delegations[delegationCount].epoch = OWN_RECORD.epoch;
     delegations[delegationCount].inSync = MEMBERS(SELF.record) & ~BIT(peer);
     storedDelegations = storedDelegations | BIT(delegationCount);
@@ -564,26 +590,36 @@ inline openDelegation() {
   }
 }
 
-/* Delegator.handleFenceReply. The owner publishes its own commit index, which is at least the delegate's commits. */
-inline closeDelegation() {
+/*
+ * Delegator.handleFenceReply. The first reply closes the delegation, and the owner publishes its own commit index, which is
+ * at least the delegate's commits. A later reply only makes its delegate usable again.
+ */
+inline fenceOwnDelegate() {
   d_step {
-    SELF.role == OWNER && SELF.delegations != 0 && !IS_EXPOSED;
-    printf("node %d closes its delegation\n", node);
+    SELF.role == OWNER && HAS(SELF.unfencedDelegates, delegateId) && !IS_EXPOSED &&
+    (SELF.delegations == 0 || HAS(OWN_DELEGATION.delegates, delegateId));
+    printf("node %d fences its delegate %d\n", node, delegateId);
+    SELF.unfencedDelegates = SELF.unfencedDelegates & ~BIT(delegateId);
 #ifndef NO_CLOSING_FENCE
-    delegate.fencedDelegations = delegate.fencedDelegations | SELF.delegations;
+    /* Only the first delegation has a second delegate, which can answer after its end. */
+    DELEGATE.fencedDelegations = DELEGATE.fencedDelegations | (SELF.delegations == 0 -> 1 : SELF.delegations);
 #endif
     if
 #ifndef NO_CLOSING_ROLLBACK_CHECK
-    :: entries[delegate.position].epoch == OWN_RECORD.epoch && !CONTAINS(SELF.log, delegate.position) -> resignRole(node)
+    :: entries[DELEGATE.position].epoch == OWN_RECORD.epoch && !CONTAINS(SELF.log, DELEGATE.position) -> resignRole(node)
 #endif
     :: else ->
-       storedDelegations = storedDelegations & ~SELF.delegations;
-       SELF.delegations = 0;
+       if
+       :: SELF.delegations != 0 ->
+          storedDelegations = storedDelegations & ~SELF.delegations;
+          SELF.delegations = 0;
 #ifdef NO_CLOSING_POSITION
-       publishCommit(0)
+          publishCommit(0)
 #else
-       publishCommit(delegate.position)
+          publishCommit(DELEGATE.position)
 #endif
+       :: else
+       fi
     fi
   }
 }
@@ -593,22 +629,22 @@ inline relayPosition() {
   d_step {
     SELF.delegations != 0 && HAS(OWN_DELEGATION.inSync, peer) && HAS(OWN_DELEGATION.inSync, node) && ACCEPTS_OWNER(peer) &&
     choice < entryCount && CONTAINS(SELF.log, choice) && CONTAINS(nodes[peer].log, choice) && DELEGATE_ACCEPTS &&
-    IS_AFTER(choice, delegate.position);
-    delegate.position = choice;
-    printf("node %d relays position %d\n", peer, choice)
+    IS_AFTER(choice, DELEGATE.position);
+    DELEGATE.position = choice;
+    printf("node %d relays position %d to delegate %d\n", peer, choice, delegateId)
   }
 }
 
 /* The rejected design: the delegate stores a position while the in-sync set is still receiving its entry. */
 inline storePositionEarly() {
   d_step {
-    SELF.role == OWNER && SELF.delegations != 0 && DELEGATE_ACCEPTS && IS_AFTER(SELF.log, delegate.position);
-    delegate.position = SELF.log;
+    SELF.role == OWNER && SELF.delegations != 0 && DELEGATE_ACCEPTS && IS_AFTER(SELF.log, DELEGATE.position);
+    DELEGATE.position = SELF.log;
     printf("the delegate stores position %d early\n", SELF.log)
   }
 }
 
-/* Ownership.advanceCommitIndex and PartialCommits, for entry `choice`. It uses the delegate if `peer` is 1. */
+/* Ownership.advanceCommitIndex and PartialCommits, for entry `choice`. It uses the delegates if `peer` is 1. */
 inline commitEntry() {
   d_step {
     SELF.role == OWNER && choice < entryCount && CONTAINS(SELF.log, choice);
@@ -630,8 +666,16 @@ inline commitEntry() {
     :: isAllowed && nodeSet != MEMBERS(SELF.record) && peer == 0 -> publishCommit(choice)
     :: isAllowed && nodeSet != MEMBERS(SELF.record) && peer == 1 ->
 #ifndef NO_DELEGATE
-       isAllowed = DELEGATE_ACCEPTS;
-       delegate.position = (isAllowed && IS_AFTER(choice, delegate.position) -> choice : delegate.position)
+       for (first : 0 .. DELEGATE_COUNT - 1) {
+         if
+         :: HAS(OWN_DELEGATION.delegates, first) ->
+            isAllowed = isAllowed && ACCEPTS_POSITION(first);
+            delegates[first].position =
+              (ACCEPTS_POSITION(first) && IS_AFTER(choice, delegates[first].position) -> choice : delegates[first].position)
+         :: else
+         fi
+       }
+       skip
 #else
        skip
 #endif
@@ -729,14 +773,22 @@ inline copyNode(target, source) {
   target.followsServedRecord = source.followsServedRecord;
   target.witnessed = source.witnessed;
   target.delegations = source.delegations;
+  target.unfencedDelegates = source.unfencedDelegates;
   for (first : 0 .. NODE_COUNT - 1) { target.answers[first] = source.answers[first] }
 }
 
 hidden Node emptyNode;
 
+/* The rollback then loses every edit, and returns to an open delegation. */
+#ifdef SAVES_FIRST_DELEGATION
+#define CAN_SAVE (SELF.delegations == 1 && editCount == 0)
+#else
+#define CAN_SAVE true
+#endif
+
 inline saveSnapshot() {
   d_step {
-    snapshotNode == NONE && !hasResumed && HAS(RESUMED_NODES, node);
+    snapshotNode == NONE && !hasResumed && HAS(RESUMED_NODES, node) && CAN_SAVE;
     snapshotNode = node;
     copyNode(snapshot, SELF);
     printf("node %d is saved\n", node)
@@ -757,14 +809,14 @@ inline resumeSnapshot() {
 }
 #endif
 
-/* The delegate forgets everything, which covers each of its snapshots. */
+/* A delegate forgets everything, which covers each of its snapshots. */
 inline rollBackDelegate() {
   d_step {
     snapshotNode == NONE && !hasResumed && delegationCount > 0 && HAS(RESUMED_NODES, NODE_COUNT);
     hasResumed = true;
-    delegate.fencedEpoch = 0;
-    delegate.fencedDelegations = 0;
-    delegate.position = 0;
+    DELEGATE.fencedEpoch = 0;
+    DELEGATE.fencedDelegations = 0;
+    DELEGATE.position = 0;
     printf("the delegate is rolled back\n")
   }
 }
@@ -800,11 +852,19 @@ init {
        select (node : 0 .. NODE_COUNT - 1);
        if
        :: readWitnesses()
-       :: fenceDelegate()
-       :: closeDelegation()
+       :: delegationCount > 0 ->
+          select (delegateId : 0 .. DELEGATE_COUNT - 1);
+          if
+          :: fenceDelegate()
+          :: fenceOwnDelegate()
 #ifdef EARLY_POSITIONS
-       :: storePositionEarly()
+          :: storePositionEarly()
 #endif
+#ifdef SEQUENCER_ROLLBACK
+          :: rollBackDelegate()
+#endif
+          :: else
+          fi
        :: adoptLog()
        :: yieldTakeover()
        :: appendEdit()
@@ -813,7 +873,6 @@ init {
 #ifdef SEQUENCER_ROLLBACK
        :: saveSnapshot()
        :: resumeSnapshot()
-       :: rollBackDelegate()
 #endif
        :: select (choice : 0 .. recordCount - 1);
           if
@@ -836,7 +895,12 @@ init {
              selectEntry();
              if
              :: replicateEntries()
-             :: relayPosition()
+             :: SELF.delegations != 0 ->
+                select (delegateId : 0 .. DELEGATE_COUNT - 1);
+                if
+                :: relayPosition()
+                :: else
+                fi
              :: else
              fi
           :: else
@@ -851,7 +915,8 @@ init {
        fi;
        node = 0;
        peer = 0;
-       choice = 0
+       choice = 0;
+       delegateId = 0
      }
   od
 }

@@ -204,7 +204,8 @@ class DegradedNodeTest {
 
         cell.cluster
                 .getNetwork()
-                .blockRoute(gateway.getName(), cell.cluster.getSequencers().get(0).getName());
+                .blockRoute(
+                        gateway.getName(), cell.cluster.getSequencers().get(0).getName());
 
         for (int count = 0; count < 100; count++) {
             cell.runFor(Duration.ofMillis(50));
