@@ -42,6 +42,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [noisy-hosts](noisy-hosts.md) | Commits among stalling sequencers: when to ask a witness, and thread priorities |
 | [many-shard-failover](many-shard-failover.md) | A failover with 8,192 shards: edited shards first, and batched requests to the coordinators |
 | [site-faults](site-faults.md) | Slow, lossy, one-way and flapping links between sites; evictions that caused evictions |
+| [short-cells](short-cells.md) | Why a busy cell that is short of a sequencer evicts no loaded one |
 | [eviction-cost](eviction-cost.md) | Why an overloaded cell no longer evicts its nodes in turn |
 | [judging-nodes](judging-nodes.md) | Noticing stalls and loss, evicting the worst node, and probing within cells |
 | [latency-split](latency-split.md) | Measuring the latency that users get, and dividing it among client, gateway, owner and replicas |

@@ -37,6 +37,11 @@ The product also lets a replica vote whose promise names no owner, because it ca
 **Every modelled rule is necessary,** so none was deleted. The review guessed that the observations of links are redundant. Those of *peers* are, within these instances: the model has none. A node's report of *itself* is not.
 Without it, a takeover that resumes after its read of the witnesses commits over its own earlier commit. The peers' reports also expose an old disk at a start, which the model omits, so they stay.
 
+## Two delegates
+
+One delegate for a whole delegation hid [a loss](bugs/stale-delegate-position.md). `two-delegates` has two, and holds in 490,000 states; without the fix it fails with that schedule. To stay that small, it fixes the in-sync sets and the claimant,
+saves the owner only in its first delegation and before any edit, and gives the second delegation only the second delegate. Its first counterexample was the model's: a takeover fenced a delegate that no open delegation named.
+
 ## Wrong guesses
 
 - I took equal epoch-start entries after equal logs for the same entry. Two owners of one epoch then looked like one, and the model proved the known bug safe. Requiring it to find that bug exposed this, and at once the second schedule above.

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 /**
  * The nodes of one role and cell that should lose their work: those that most observers report as outliers, each until a
  * probation has passed without such reports. At most a third are degraded, these are the worst ones now, and their delay
- * exceeds the {@link EvictionCost}. A node that the cell cannot spare is degraded only if it hardly works. Every member computes this from the same reports.
+ * exceeds the {@link EvictionCost}. A node that the cell cannot spare is degraded only from a delay of
+ * {@link #REQUIRED_NODE_MILLIS}. Every member computes this from the same reports.
  */
 final class DegradedNodes {
     static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -30,7 +31,7 @@ final class DegradedNodes {
     /** The least delay of a slow link. */
     private static final long SLOW_LINK_MILLIS = TimeUnit.NANOSECONDS.toMillis(OutlierDetector.SLOW_NANOS);
 
-    /** The least delay of a required node. Load causes less, and a process that hardly runs causes more. */
+    /** The least delay of a required node. Load causes less, and pauses of 900 ms in every 930 cause about 850. */
     private static final long REQUIRED_NODE_MILLIS = 500;
 
     /** A node's latest eviction. {@code lastReportNanos} is when it was last an outlier during that. */

@@ -47,6 +47,9 @@ public final class HealthMonitor {
     /** A sequencer yields to slow links if they reach one in this many of the gateways that still work. */
     private static final int MAX_SLOW_SHARE_DIVISOR = 3;
 
+    /** Longer than a retransmission in each direction, and shorter than a cut takes to yield the mean delay of a slow link. */
+    private static final long OVERDUE_REPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final String cell;
     private final Role role;
@@ -259,7 +262,7 @@ public final class HealthMonitor {
      */
     private boolean hasReceivingReporter(String nodeId) {
         return !selectReporters(link -> link.report.outliers().containsKey(nodeId)
-                        && !link.meter.isReplyOverdue(loop.getNanoTime(), OutlierDetector.SLOW_NANOS))
+                        && !link.meter.isReplyOverdue(loop.getNanoTime(), OVERDUE_REPLY_NANOS))
                 .isEmpty();
     }
 
