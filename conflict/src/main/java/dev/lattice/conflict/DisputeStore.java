@@ -344,6 +344,7 @@ final class DisputeStore {
     private Map<Long, StoredWordings> collectWordings() {
         Map<Long, StoredWordings> wordings = new LinkedHashMap<>();
         long byteCount = 0;
+        List<Passage> passagesWithoutWordings = new ArrayList<>();
         List<OpenConflict> listed = listConflicts();
         for (int index = 0; index < listed.size(); index++) {
             Passage passage = passages.get(index);
@@ -362,6 +363,8 @@ final class DisputeStore {
             if (stored != null) {
                 wordings.put(passage.id(), stored);
                 byteCount += countBytes(stored);
+            } else {
+                passagesWithoutWordings.add(passage);
             }
         }
         int maxCount = wordings.size() + MAX_ENDED_CONFLICT_COUNT;
@@ -370,6 +373,7 @@ final class DisputeStore {
                 if (!wordings.containsKey(entry.getKey())
                         && !withheldWordings.contains(entry.getValue())
                         && wordings.size() < maxCount
+                        && !appliesToAny(entry.getKey(), entry.getValue(), passagesWithoutWordings)
                         && (byteCount += countBytes(entry.getValue())) <= MAX_WORDING_BYTES) {
                     wordings.put(entry.getKey(), entry.getValue());
                 }
@@ -377,6 +381,13 @@ final class DisputeStore {
         }
         checkpointWordings = wordings;
         return wordings;
+    }
+
+    /** Returns whether a window without screens would offer {@code stored} for one of {@code candidates}. */
+    private boolean appliesToAny(long conflictId, StoredWordings stored, List<Passage> candidates) {
+        return candidates.stream()
+                .anyMatch(passage -> stored.matchesPassage(window.content, passage.start(), passage.end())
+                        && (passage.id() == conflictId || isSameConflict(passage, conflictId, stored)));
     }
 
     private static long countBytes(StoredWordings stored) {

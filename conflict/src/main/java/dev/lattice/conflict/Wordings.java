@@ -85,7 +85,8 @@ final class Wordings {
 
     private @Nullable IdList findWording(Party party, Passage passage, IdList ids) {
         Edit edit = window.findEdit(party.editSeq());
-        if (edit == null || party.screenIndex() < 0) {
+        // A repair has a user, but its result was on no screen.
+        if (edit == null || party.screenIndex() < 0 || edit.isRepair()) {
             return null;
         }
         IdList left = window.getHead().slice(passage.start() - 1, passage.start());
