@@ -172,6 +172,29 @@ class PlacementTest {
     }
 
     @Test
+    void drainStopsWaitingOnceTheOtherNodeOfItsZoneIsLost() {
+        ModelCluster cluster = createCluster(64, "abcabc");
+        cluster.stopNode("n3");
+        cluster.setIntent("n0", Action.DRAIN);
+
+        cluster.runSeconds(ModelCluster.SETTINGS.replaceAfter().toSeconds() + 120);
+
+        assertThat(cluster.countReplicas("n0")).isZero();
+    }
+
+    @Test
+    void drainOfStoppedNodeDoesNotWaitForItsZone() {
+        ModelCluster cluster = createCluster(64, "abcabc");
+        cluster.stopNode("n3");
+        cluster.stopNode("n0");
+        cluster.setIntent("n0", Action.DRAIN);
+
+        cluster.runSeconds(ModelCluster.SETTINGS.replaceAfter().toSeconds() - 10);
+
+        assertThat(cluster.countReplicas("n0")).isZero();
+    }
+
+    @Test
     void movesOnlyOwnershipWhenNoNodeCanTakeDrainedReplicas() {
         ModelCluster cluster = createCluster(64, "abc");
 
