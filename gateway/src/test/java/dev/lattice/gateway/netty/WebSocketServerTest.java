@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -175,6 +176,7 @@ class WebSocketServerTest {
         try (var secure = new ServerFixture(config -> config.tls(certificate, key))) {
             String text = "x".repeat(10_000_000) + "\n";
             secure.createDocument(DOCUMENT, text);
+            secure.runOnSequencer(owner -> owner.contentExecutor = ForkJoinPool.commonPool());
             String host = InetAddress.getLoopbackAddress().getHostAddress();
             try (var client = new BlockingWebSocket(
                     context.getSocketFactory()
