@@ -410,3 +410,18 @@ Each exemption followed a failing seed. The reader did not replay those seeds, a
 - **Two delegates could lose an acknowledged edit,** with or without the relay: [stale-delegate-position](bugs/stale-delegate-position.md). The reader reproduced and fixed it, and the relay's author read the fix.
 - **Copying from a damaged source** had [lost its guard beside a source of 0.4.0](bugs/gaps-copied-beside-intact-replica.md). The reader restored it.
 - No lost edit or wrong answer was found in the versions of a load, the second read of a document's head, the pace of a return or the restore's skipped pages. The checkpoint's summaries have [a difference that their author measured](takeover-cost.md#differences-from-a-single-detector).
+
+## Second reading of the drain test, and of added simulator and workload files
+
+A model reader that wrote none of them, on `d5e15733`. Every such file that had lost or changed a line since `8caffda7` is named above; these only gained lines. Added tests that change no shared check were not all read.
+
+| File | Verdict |
+|---|---|
+| `PlacementTest.drainKeepsThreeZones…` | Sound: it checks every shard in every second, and that the drain ends. In a run it fails without [the fix](bugs/drain-loses-a-zone.md). **It did not test when the wait ends:** two mutants passed every placement test, one that waits for a lost node and one that also holds the replicas of a stopped node. Two new tests each detect one |
+| The fix itself | **A drain waits without limit while the other node of its zone is live but degraded.** On `ModelCluster`, 32 replicas remained after 3,600 s, against none without the fix. They stay on a running node, so nothing is lost |
+| `cluster-clock.ts` | Moved out of `simulated-cluster.ts`, with the same latency of 10 ms and timeout of 120 s |
+| `suggestion-oracle.ts`, `suggestion-schedules.test.ts` | New, and independent of the SDK's code for suggestions. It accepts any mark on a fault's line, of which there are two, and requires no minimum count of faults. So it cannot detect a misplaced or a false mark |
+| `ScriptedGateway`, `SecretDrafting` | New, seeded, and outside the seed search's schedules and checks |
+| `defaults.json`, `WorkloadBuilder`, `hot-room-negotiating.json`, `hot-room-structured.json` | Two more workloads. The new fields are off by default, so no existing workload or limit changes |
+| `StructuredContract` | Deterministic for a document ID |
+| `CommentWriter` | It sleeps 500 ms after each reply, so a slow server gets fewer than two a second. It gives background load, and no measurement |

@@ -83,10 +83,52 @@ The whole run passed four times in a row on 32 cores, in 693 to 808 s; the last 
 |---|---|---|
 | "two users who backspace over one number", three orders in Chromium | The likeliest cause of the failure in `editor` | 20 |
 | `BackupTest.transfersHistoryThatIsTwiceTheHeap` | 429, whose cause was only computed | 20. That cause needs a fast machine, so these runs say little about it |
-| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | 15 of the planned 20, on `da18737a` |
+| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | 15 on `da18737a`, and 5 more at once on a later commit and other cores, so 20 |
 | `SiteTest.slowOrLossyLink…` | 227 ms, on a flush rule that was then replaced | [4 of 300 other seeds fail](site-faults.md#the-lossy-case-on-other-seeds), with a known cause |
 
-On 2 cores, a fresh clone of `8caffda7` built in 89 s. Its five longest suites passed: `java-cli` in 592 s, `java-backup` in 654, `sdk` in 557, `upgrade` in 288 and `firefox-3` in 745, against a limit of 1,800 each. After 130 minutes, 19 of the 28 suites had passed and none had failed; that run had not ended.
+On 2 cores, a fresh clone of `8caffda7` built in 89 s, and all 28 suites passed in 8,555 s. Five long ones ran first: `java-cli` in 592 s, `java-backup` in 654, `sdk` in 557, `upgrade` in 288 and `firefox-3` in 745, against a limit of 1,800 each.
+
+## The search for the next flaky test
+
+CI had refused five of ten submissions. This search used five cores for an hour, on `d5e15733` and three later commits. It left out the tests of the coordinators, whose race has [its own entry](bugs/term-ends-during-commit.md).
+
+| Test | Cause | Change | Evidence |
+|---|---|---|---|
+| Any test that reserves ports | A stopped load balancer kept its range until its process exited. `load-balancers.test.ts` held 17 of the machine's 60, `proxies.test.ts` 9, and `PortRangeTest` takes 15 for a moment, beside every other suite's clusters | The range is released when the load balancer exits | Four concurrent runs of the first file failed 15 of 40 times with "No range of 200 free ports". Two concurrent runs now pass 45 of 45, and a new test fails without the change. Not seen in CI |
+| `JwtVerifierTest` | A caller waits 2 s for a fetch of the keys, and a JVM's first fetch loads the HTTP client and server | Only the test of that timeout has it | It failed once in `java-units` on four busy cores. With 24 JVMs on one core, 24 failed at the same line before the change, and none after it. With 10, none failed |
+| `WebSocketServerTest.servesLargeDocumentOverTls` | The fake sequencer encoded 10 MB on its event loop, and answered no probe meanwhile. After 1 s the gateway rightly refuses the open | The fake encodes on another thread, as an owner does | 2 of 4 runs failed with 12 JVMs on two cores. An injected delay of 0.8 s gave the same exception, and one of 6 s now passes |
+
+None was a fault of the product. Two were found by starting fresh JVMs on too few cores, and none by repeating tests in a warm JVM.
+
+### Which tests are deterministic
+
+A test with a fixed seed is repeatable only if nothing else is random, such as the order of `Set.of`, which differs between JVMs. Each ran in two processes, and their traces were compared.
+
+| Tests | Trace | Result |
+|---|---|---|
+| 1,581 cases that use `Simulation`, in `simulation`, `log`, `sequencer`, `gateway`, `client` and `coordination` | A hash of every event's time | All equal |
+| The SDK's 730 simulated cases | Every command to the simulator | Equal in eight files, the random schedules included. `structure.test.ts` and `suggestions.test.ts` draw random IDs; each passed 25 more times |
+| `ArchiveScheduleTest` | The clock and the texts after the faults | **9 of its 60 seeds differ**, probably because object keys contain random UUIDs. All 60 passed 76 times. A failing seed may not repeat |
+
+`WorkPerKeystrokeTest` counts allocated bytes, which depend on the compiler. Without the optimizing one they reach 85% of their limits.
+
+### Repetitions without another failure
+
+| Tests | Runs of each |
+|---|---|
+| `NettyNetworkTest`, `NettyTransportTest`, `PacedIoLoopTest` | 338 |
+| `ClusterAccessTest`, `SequencerConnectionTest` | 123 |
+| The gateway's tests with sockets | 32 to 57; `JwtVerifierTest` 21, `SlowTransferTest` 15 |
+| `FloorTest`, `SiteRelayTest`, `LatticeClientTest`, `BatchPartitionTest`, `TombstoneSalvageTest` | 22 to 29 |
+| The other tests of `archive` except `ValueFileTest`, and those of `log` on RocksDB | 10 to 12 |
+| `InspectionTest`, `MonitoringTest`, `OutageDetectorTest`, `SecretRotationTest` | 8 to 10 |
+| Ten other classes of `cli` with a cluster | 1 or 2, which says little |
+| The SDK's cluster tests, with a quarter of all messages and requests delayed by up to 60 to 150 ms | 10 to 36 for 27 short tests, and 1 for the others |
+| The editor's 433 cases in Chromium, with such delays of up to 200 ms and four workers on five busy cores, without the failover files and `long-reconnection` | 1 |
+
+`upgrade`, `release`, the benchmark suites and the conformance runs were not repeated.
+
+Some failures were the search's own. A rebuild deleted classes under running JVMs; one start of a coordinator timed out at that moment, and its log was not kept. The first runner lacked `lattice.home`, and a suffix that made document IDs unique broke two tests of comments.
 
 ## The testers' scripts
 
