@@ -83,7 +83,7 @@ The whole run passed four times in a row on 32 cores, in 693 to 808 s; the last 
 |---|---|---|
 | "two users who backspace over one number", three orders in Chromium | The likeliest cause of the failure in `editor` | 20 |
 | `BackupTest.transfersHistoryThatIsTwiceTheHeap` | 429, whose cause was only computed | 20. That cause needs a fast machine, so these runs say little about it |
-| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | 15 on `da18737a`, and 5 more at once on a later commit and other cores, so 20 |
+| `upgrade` | A timeout on shared cores at a load average of 120. Its output was not kept | 20: 15 on `da18737a`, and later 5 concurrent runs on other cores |
 | `SiteTest.slowOrLossyLink…` | 227 ms, on a flush rule that was then replaced | [4 of 300 other seeds fail](site-faults.md#the-lossy-case-on-other-seeds), with a known cause |
 
 On 2 cores, a fresh clone of `8caffda7` built in 89 s, and all 28 suites passed in 8,555 s. Five long ones ran first: `java-cli` in 592 s, `java-backup` in 654, `sdk` in 557, `upgrade` in 288 and `firefox-3` in 745, against a limit of 1,800 each.
@@ -123,7 +123,7 @@ A test with a fixed seed is repeatable only if nothing else is random, such as t
 | The other tests of `archive` except `ValueFileTest`, and those of `log` on RocksDB | 10 to 12 |
 | `InspectionTest`, `MonitoringTest`, `OutageDetectorTest`, `SecretRotationTest` | 8 to 10 |
 | Ten other classes of `cli` with a cluster | 1 or 2, which says little |
-| The SDK's cluster tests, with a quarter of all messages and requests delayed by up to 60 to 150 ms | 10 to 36 for 27 short tests, and 1 for the others |
+| The SDK's cluster tests, with a quarter of all messages and requests delayed by up to 60 to 150 ms | 10 to 36 for 26 short tests, and 1 or 2 for the others |
 | The editor's 433 cases in Chromium, with such delays of up to 200 ms and four workers on five busy cores, without the failover files and `long-reconnection` | 1 |
 
 `upgrade`, `release`, the benchmark suites and the conformance runs were not repeated.
