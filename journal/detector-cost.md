@@ -66,7 +66,36 @@ The same probe, with 300 Java typists and nine servers on three cores, at a load
 **0.4 cores hold without a profiler, and 200 ms for every answer is still missed.** Collections took 31% of the owner's samples in a local cluster, whose small heap is marked repeatedly, and 6% with a dedicated node's. There, checks took 47%, the event loop 21% and compilation 17%.
 
 A request waits for the running round, with a mean of 34 to 43 ms of CPU, and for its own, with a median of 30 ms. After the kill, two sequencers commit through the coordinators on saturated cores, and rounds took up to twice their CPU time.
-The new owner also spends 0.4 to 0.75 s of CPU on [one replay](takeover-cost.md#open), so the first list took 0.9 to 1.7 s. Not tried: leaving the periodic checkpoint out of a round for which a request waits, which would save that request its commit.
+The new owner also spends 0.4 to 0.75 s of CPU on [one replay](takeover-cost.md#open), so the first list took 0.9 to 1.7 s.
+
+### What a request waits for after a failover
+
+On 32 cores, a refused freeze took 216 ms 2 s after the owner was killed. A temporary patch logged each round and replay of that probe, in one run with nine servers and the generator on four cores, at a load average near 80.
+
+| Step | Time |
+|---|---|
+| The new owner's first round | 1.4 s, which ended 1.6 s after the kill. Its one replay of 12,379 entries took 582 ms of CPU |
+| Its second round, with the 2,353 entries since | 361 ms, until 2.2 s after the kill |
+| Later periodic rounds, which a request may wait out | 124 ms on average |
+| The pause between that round and the request's | 25 ms |
+| The request's own round | 103 ms on average. 12 of 28 also logged the periodic checkpoint, whose commit took 27 to 115 ms |
+
+**Wrong guess: that undeclared pastes cause the replay.** It reached back to versions that declarations name, since a run of keys keeps its `seenSeq` for 10 s. Neither [the replay beside old marks](bugs/new-owner-ends-mark-at-paste.md) nor a summary of a deletion extended the window in that run, which had 35 s of history. An older mark could still do so, which was not measured.
+
+Two changes followed. The pause now separates only rounds that answer requests. Such a round logs a checkpoint only if the last one is 2 s old, so a new owner may have 2 s of entries to check instead of 1 s.
+In simulated time, `ConflictTest` shows each by itself; on a cluster they were measured only together. The runs alternated, at load averages of 48 to 101. Each cell has the median and the worst answer in ms, of 25 to 30 requests before the kill and 14 to 18 from 2 s after it.
+
+| Build | Lists | Freezes | Lists after the kill | Freezes after the kill |
+|---|---|---|---|---|
+| Before, with the trace | 67; 1,188 | 113; 377 | 81; 323 | 244; 443 |
+| After | 51; 447 | 75; 758 | 85; 643 | 155; 251 |
+| Before | 51; 144 | 78; 225 | 140; 211 | 148; 212 |
+| After | 38; 153 | 62; 200 | 48; 74 | 125; 156 |
+| Before | 43; 172 | 66; 145 | 109; 331 | 162; 244 |
+| After | 63; 424 | 78; 496 | 85; 647 | 165; 349 |
+
+**Missed: a clear margin under 200 ms.** The runs differ more than the builds do, and only one met the target after the kill.
+Still open: the replay. After the kill, freezes are also slower than lists, and I did not find out why.
 
 ## False marks
 
