@@ -129,8 +129,12 @@ final class WrittenText {
         for (Hunk rival : found.unseenDeletions()) {
             boolean isAimedAtDeleted = hunk.inserted.isEmpty()
                     && !hunk.screenEnds.intersect(rival.neighbors).isEmpty();
-            misread = misread.concat(
-                    hunk.hasReturned() ? rival.ends : isAimedAtDeleted ? rival.neighbors : rival.wordParts);
+            // Two deletions can join words in the log that neither has joined on its screen.
+            IdList joined = rival.wordParts.concat(rival.neighbors
+                    .subtract(rival.wordParts)
+                    .subtract(rival.screenEnds)
+                    .subtract(rival.separators));
+            misread = misread.concat(hunk.hasReturned() ? rival.ends : isAimedAtDeleted ? rival.neighbors : joined);
         }
         // A composed edit is declared on its last screen, whose words can differ from those that its earlier changes
         // made.

@@ -89,6 +89,20 @@ class SeveralClientsTest {
         assertThat(formatHead(log, detector)).contains("feesss]");
     }
 
+    @Test
+    void marksAWordThatIsSplitOffTextWhichTwoUnseenDeletionsHaveJoined() {
+        var log = new MemoryLog("USD\n\nmaybe\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        log.appendEdit("carol", Delta.deleteAt(4, 1), null);
+        log.appendEdit("alice", Delta.deleteAt(3, 1), Declaration.createPlain(1, 1, null));
+        assertThat(formatHead(log, detector)).isEqualTo("[USDmaybe]");
+        OpenConflict conflict = detector.listConflicts().get(0);
+        assertThat(detector.dismissConflict(conflict.id(), 3)).isTrue();
+        log.appendEdit("bob", Delta.insertAt(6, " "), Declaration.createPlain(3, 1, null));
+
+        assertThat(formatHead(log, detector)).startsWith("[USDmay");
+    }
+
     private static String formatHead(MemoryLog log, ConflictDetector detector) {
         detector.advanceTo(log, log.getHeadSeq());
         return MemoryLog.formatConflicts(log.getText(), detector.listConflicts());
