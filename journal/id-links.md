@@ -25,7 +25,7 @@ The SDK now keeps wordings across a report only if no entry has changed their pa
 
 ## What the next searches found
 
-Each has a scripted test that fails without its rule, in `returning-text.test.ts`, or for the last two in `SeveralClientsTest` and `declarations.test.ts`. All seeds but 1500207812 and 1501198032 are of the `dense` profile.
+Each has a scripted test that fails without its rule, in `returning-text.test.ts` or `chosen-text.test.ts`, or for the last two in `SeveralClientsTest` and `declarations.test.ts`. All seeds but 1500207812 and 1501198032 are of the `dense` profile.
 
 | Seeds | Cause | Rule |
 |---|---|---|
@@ -62,7 +62,12 @@ On the same 10,000 dense seeds, the conflicts without a fault went from 1,521 of
 
 **Missed: 200,000 without a miss on one build.** Every miss above is fixed, but the searches still found one in about 30,000 dense and 160,000 ordinary schedules, so rarer faults remain.
 
-**Open.** A Java search from seed 1500000001 with 8,000 schedules failed two checks of wordings, as d5e15733 does. I did not find their causes:
+## The Java schedules
 
-- In 1500004141, a new owner offers a wording for a conflict that had none.
-- In 1500004930, a user is credited with a wording that the test never saw on its screen. It equals the current passage.
+A search of 8,000 seeds from 1500000001 failed two checks of wordings: [wording-of-repair](bugs/wording-of-repair.md) and [wording-returns-from-checkpoint](bugs/wording-returns-from-checkpoint.md). I had taken them for two failures in 8,000, but each check stops at its first.
+
+With both fixed, 28,000 seeds from there had no wrong wording, and two unmarked faults. One is [fixed](bugs/word-joined-by-two-deletions.md). After that, 20,000 seeds from 1510000001 had no failure.
+
+**Open: seed 1500016169,** only with new owners and no replay margin. A redo of a format is logged empty, because a concurrent restore has removed that format. The owner changes. A third user, who has not seen the redo, replaces the text and undoes that. `Buyer` returns without the format, and only the words after it are marked. Without an owner change, all of it is.
+
+The probable cause, which I did not confirm: the new window starts after the redo's screen, so the redo has only its empty logged form. The product replays 128 more entries, so there the screen would have to be older than that. **Not built:** a replay back to the screen of each concurrent entry. In a busy document each replay would name older screens, up to the limit of 20,000 entries.

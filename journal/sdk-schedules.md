@@ -41,7 +41,7 @@ The last search had 1,745 failovers and 12,680 versions with a fault. Of its 6,1
 
 ## The causes of those misses
 
-Fourteen of the 17 are fixed, all in the detector. `returning-text.test.ts` has a case for each cause, which failed before.
+Fourteen of the 17 are fixed, all in the detector. `returning-text.test.ts` and `chosen-text.test.ts` have a case for each cause, which failed before.
 
 | Seeds | Cause | Rule |
 |---|---|---|

@@ -446,8 +446,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
 | [word-and-triple-share-hash](word-and-triple-share-hash.md) | a merged word of three letters was unmarked |
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
+| [word-joined-by-two-deletions](word-joined-by-two-deletions.md) | a word that nobody wrote had no mark |
 | [wording-change-misses-return](wording-change-misses-return.md) | text came back unmarked while its chosen copy was deleted |
+| [wording-of-repair](wording-of-repair.md) | the current text was offered as the wording of a user who never had it |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |
 | [wording-outlives-its-passage](wording-outlives-its-passage.md) | the SDK offered a wording of a passage that had changed |
+| [wording-returns-from-checkpoint](wording-returns-from-checkpoint.md) | a new owner offered wordings that its predecessor had withdrawn |
 | [words-land-in-new-last-line](words-land-in-new-last-line.md) | words appended to the last line landed in another user's new paragraph |
 | [zone-without-gateway](zone-without-gateway.md) | a local cluster with sites, two cells and three gateways had none in zone 3 |

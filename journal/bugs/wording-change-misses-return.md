@@ -8,4 +8,4 @@ Bob chooses a wording with `valid`, which a conflict had deleted. Carol restores
 
 **Fix.** `IdLinks` links both, and finds their collisions in any order.
 
-**Test.** `returning-text.test.ts`: "marks restored text that a choice had repeated, once that choice is undone", and "a paste repeats a wording that gets the concurrent change".
+**Test.** `chosen-text.test.ts`: "marks restored text that a choice had repeated, once that choice is undone", and "a paste repeats a wording that gets the concurrent change".
