@@ -128,7 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
         // One gateway more than the connections need, so that the others can take over the clients of a failed one.
         int gatewayCount =
                 Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1);
-        NetworkSpec network = ownClusterOptions.configureNetwork(workload);
+        NetworkSpec network = ownClusterOptions.configureNetwork(workload, canDelayInGenerators(plan));
         LocalCluster givenCluster = targetOptions.openLocalCluster();
         if (givenCluster != null
                 && workload.network().hasSites()
@@ -196,6 +196,20 @@ public final class BenchCommand implements Callable<Integer> {
         return (workload.countConnections() + MAX_CONNECTIONS_PER_PROCESS - 1) / MAX_CONNECTIONS_PER_PROCESS;
     }
 
+    /** Only the Java clients of child generators can do without a relay. */
+    private boolean canDelayInGenerators(RunPlan plan) {
+        return plan.generatorCount() > 1
+                && listenAddress == null
+                && !targetOptions.selectsCluster()
+                && plan.workload().sdk().share() == 0;
+    }
+
+    private boolean delaysInGenerators(RunPlan plan, @Nullable LocalCluster cluster) {
+        return canDelayInGenerators(plan)
+                && cluster != null
+                && !cluster.getRelays().isEmpty();
+    }
+
     private int runBenchmark(RunPlan plan, @Nullable LocalCluster cluster, Path directory)
             throws IOException, InterruptedException, ExecutionException {
         Target target = targetOptions.createTarget(cluster);
@@ -211,7 +225,8 @@ public final class BenchCommand implements Callable<Integer> {
             if (cluster == null) {
                 return reportOptions.publishReport(generators.runWorkload(clock), null);
             }
-            var control = new LocalClusterControl(cluster);
+            var control =
+                    new LocalClusterControl(cluster, delaysInGenerators(plan, cluster) ? plan.generatorCount() : 0);
             var violations = new Violations();
             Future<ServerUsage> usage = threads.submit(new ServerSampler(control, clock, plan.workload())::sampleRun);
             Future<List<FaultEvent>> faults = threads.submit(new FaultInjector(
@@ -242,6 +257,9 @@ public final class BenchCommand implements Callable<Integer> {
         if (listenAddress == null) {
             var arguments = new ArrayList<>(targetOptions.listArguments(cluster));
             arguments.addAll(warmup.listArguments());
+            if (delaysInGenerators(plan, cluster)) {
+                arguments.add("--delay-sockets");
+            }
             int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
             arguments.add(
                     "--threads=" + Objects.requireNonNullElse(threadCount, plan.computeThreadCount(4, coreShare)));

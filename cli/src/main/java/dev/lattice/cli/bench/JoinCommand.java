@@ -1,13 +1,17 @@
 package dev.lattice.cli.bench;
 
+import dev.lattice.cli.local.LinkControlServer;
+import dev.lattice.cli.local.LocalClusterSpec;
 import dev.lattice.cli.warmup.JitWarmup;
 import dev.lattice.loadgen.floor.FloorGenerator;
 import dev.lattice.loadgen.floor.FloorTopology;
 import dev.lattice.loadgen.generator.LoadGenerator;
 import dev.lattice.loadgen.http.Target;
 import dev.lattice.loadgen.measure.RunClock;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,10 @@ final class JoinCommand implements Callable<Integer> {
                     + "Idle connections get as many again.")
     private @Nullable Integer threadCount;
 
+    /** Only for the children of a benchmark, which sends them the faults of the clients' links. */
+    @Option(names = "--delay-sockets", hidden = true)
+    private boolean delaysSockets;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (relayOptions != null) {
@@ -56,8 +64,13 @@ final class JoinCommand implements Callable<Integer> {
             RunLink.Assignment assignment = link.receiveAssignment();
             Consumer<String> progress =
                     assignment.generatorIndex() == 0 ? line -> System.err.println("[generator 0] " + line) : line -> {};
-            try (var generator =
-                    new LoadGenerator(assignment.plan(), assignment.generatorIndex(), target, threadCount, progress)) {
+            try (var generator = new LoadGenerator(
+                    assignment.plan(),
+                    assignment.generatorIndex(),
+                    target,
+                    threadCount,
+                    createChannelConfigurer(assignment.generatorIndex()),
+                    progress)) {
                 generator.openClients();
                 generator.waitUntilOpen();
                 link.sendResult(generator
@@ -66,6 +79,15 @@ final class JoinCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private Consumer<Channel> createChannelConfigurer(int generatorIndex) throws IOException {
+        if (!delaysSockets) {
+            return channel -> {};
+        }
+        LocalClusterSpec spec =
+                Objects.requireNonNull(targetOptions.openLocalCluster()).getSpec();
+        return LinkControlServer.startSocketDelay(spec, spec.relayCount() + generatorIndex)::configureChannel;
     }
 
     private void joinFloorRun(FloorTopology topology) throws IOException, InterruptedException {

@@ -10,8 +10,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** Lets the fault injector and the sampler control a {@link LocalCluster}. */
-record LocalClusterControl(LocalCluster cluster) implements ClusterControl {
+/**
+ * Lets the fault injector and the sampler control a {@link LocalCluster}.
+ *
+ * @param delayingGeneratorCount the generators that delay their own sockets
+ */
+record LocalClusterControl(LocalCluster cluster, int delayingGeneratorCount) implements ClusterControl {
+    LocalClusterControl(LocalCluster cluster) {
+        this(cluster, 0);
+    }
+
     @Override
     public List<Node> listNodes() {
         LocalClusterSpec spec = cluster.getSpec();
@@ -32,7 +40,9 @@ record LocalClusterControl(LocalCluster cluster) implements ClusterControl {
 
     @Override
     public Optional<SiteControl> findSites() {
-        return cluster.getRelays().isEmpty() ? Optional.empty() : Optional.of(new LocalSiteControl(cluster));
+        return cluster.getRelays().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new LocalSiteControl(cluster, delayingGeneratorCount));
     }
 
     @Override

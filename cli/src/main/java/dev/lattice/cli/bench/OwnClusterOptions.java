@@ -24,6 +24,9 @@ final class OwnClusterOptions {
     /** A relay holds two sockets for each, under the common limit of 20,000 open files. */
     private static final int MAX_CONNECTIONS_PER_RELAY = 7_000;
 
+    /** The relays that carry only the links between sites, and HTTP requests. */
+    private static final int SITE_RELAY_COUNT = 2;
+
     /** A benchmark, which returns its exit code. {@code cluster} is null if only URLs are known. */
     interface Benchmark {
         int runBenchmark(@Nullable LocalCluster cluster, Path directory)
@@ -60,12 +63,13 @@ final class OwnClusterOptions {
     private NetworkOptions networkOptions;
 
     private NetworkSpec defaultNetwork = NetworkSpec.LOOPBACK;
-    private int connectionCount;
+    private int relayCount = 1;
 
     /** Sets what the workload asks of the own cluster's network, and returns that network. */
-    NetworkSpec configureNetwork(Workload workload) {
+    NetworkSpec configureNetwork(Workload workload, boolean delaysInGenerators) {
         defaultNetwork = workload.network();
-        connectionCount = workload.countConnections();
+        relayCount =
+                delaysInGenerators ? SITE_RELAY_COUNT : workload.countConnections() / MAX_CONNECTIONS_PER_RELAY + 1;
         return networkOptions.resolveNetwork(defaultNetwork);
     }
 
@@ -124,7 +128,7 @@ final class OwnClusterOptions {
                 cellCount,
                 ZONE_COUNT,
                 null);
-        return networkOptions.applyOptions(spec, defaultNetwork, connectionCount / MAX_CONNECTIONS_PER_RELAY + 1);
+        return networkOptions.applyOptions(spec, defaultNetwork, relayCount);
     }
 
     private int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)

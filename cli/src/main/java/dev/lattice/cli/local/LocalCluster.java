@@ -8,15 +8,12 @@ import dev.lattice.cli.security.TokenOptions;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.gateway.auth.TokenIssuer;
-import dev.lattice.loadgen.BenchJson;
-import dev.lattice.loadgen.site.LinkFault;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,22 +128,6 @@ public final class LocalCluster {
     public void killAllNodes() {
         NodeProcesses.killProcesses(getNodes());
         NodeProcesses.killProcesses(getRelays());
-    }
-
-    /** Replaces all faults of the links between sites and to clients. */
-    public void setLinkFaults(List<LinkFault> faults) throws IOException, InterruptedException {
-        HttpClient client =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-        for (LocalNode relay : getRelays()) {
-            var request = HttpRequest.newBuilder(URI.create(relay.monitoringUrl() + SiteRelayCommand.FAULTS_PATH))
-                    .timeout(Duration.ofSeconds(30))
-                    .PUT(BodyPublishers.ofByteArray(BenchJson.MAPPER.writeValueAsBytes(faults)))
-                    .build();
-            int status = client.send(request, BodyHandlers.discarding()).statusCode();
-            if (status != 200) {
-                throw new IOException(request.uri() + " answered status=" + status);
-            }
-        }
     }
 
     public void pauseNode(String nodeId) {

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class WebSocketTransport implements ClientTransport {
     private static final int SHARED_BUFFER_BYTES = 256 << 10;
 
     private final NettyEventLoop loop;
+    private final Consumer<Channel> configureChannel;
     private final byte[] sharedBuffer = new byte[SHARED_BUFFER_BYTES];
     private @Nullable SslContext sslContext;
 
@@ -35,7 +37,14 @@ public final class WebSocketTransport implements ClientTransport {
 
     /** Creates a transport that uses {@code sslContext}, if not null, for {@code https} and {@code wss} URLs. */
     public WebSocketTransport(NettyEventLoop loop, @Nullable SslContext sslContext) {
+        this(loop, sslContext, channel -> {});
+    }
+
+    /** @param configureChannel is called for each new channel, before the transport adds its handlers */
+    public WebSocketTransport(
+            NettyEventLoop loop, @Nullable SslContext sslContext, Consumer<Channel> configureChannel) {
         this.loop = loop;
+        this.configureChannel = configureChannel;
         this.sslContext = sslContext;
     }
 
@@ -58,6 +67,7 @@ public final class WebSocketTransport implements ClientTransport {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) throws SSLException {
+                        configureChannel.accept(channel);
                         if (secure) {
                             channel.pipeline().addLast(getSslContext().newHandler(channel.alloc(), host, port));
                         }

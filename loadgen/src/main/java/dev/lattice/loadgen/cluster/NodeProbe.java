@@ -34,8 +34,12 @@ final class NodeProbe {
 
     /** Returns the value of each series, keyed by name and labels; nothing if the node does not answer. */
     Map<String, Double> readMetrics(Node node) throws InterruptedException {
+        return readMetrics(node.metricsUrl());
+    }
+
+    Map<String, Double> readMetrics(URI metricsUrl) throws InterruptedException {
         var values = new HashMap<String, Double>();
-        for (String line : fetchBody(node.metricsUrl()).orElse("").lines().toList()) {
+        for (String line : fetchBody(metricsUrl).orElse("").lines().toList()) {
             int valueIndex = line.lastIndexOf(' ');
             if (valueIndex > 0 && !line.startsWith("#") && !line.endsWith("Inf")) {
                 values.put(line.substring(0, valueIndex), Double.parseDouble(line.substring(valueIndex + 1)));

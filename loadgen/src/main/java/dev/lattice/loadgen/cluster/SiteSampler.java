@@ -1,8 +1,8 @@
 package dev.lattice.loadgen.cluster;
 
-import dev.lattice.loadgen.cluster.ClusterControl.Node;
 import dev.lattice.loadgen.report.SiteUsage;
 import dev.lattice.loadgen.site.SiteRelay;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,13 +29,13 @@ final class SiteSampler {
         boolean isFirst = samples.isEmpty();
         Stream.concat(cluster.listNodes().stream(), sites.listRelays().stream())
                 .forEach(node -> ServerSampler.sampleCpuTime(node, cpuSeconds, isFirst));
-        for (Node relay : sites.listRelays()) {
-            probe.readMetrics(relay).forEach((series, value) -> {
+        for (URI metricsUrl : sites.listMetricsUrls()) {
+            probe.readMetrics(metricsUrl).forEach((series, value) -> {
                 String link =
                         series.contains("link=\"" + SiteRelay.SITE_LINK) ? SiteRelay.SITE_LINK : SiteRelay.CLIENT_LINK;
                 counters.addSample(
                         SiteUsage.buildRelayKey(NodeProbe.getMetricName(series), link),
-                        relay.pid() + series,
+                        metricsUrl + series,
                         value,
                         isFirst);
             });

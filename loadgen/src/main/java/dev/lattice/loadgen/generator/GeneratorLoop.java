@@ -14,6 +14,7 @@ import dev.lattice.loadgen.measure.Measurements;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.runtime.netty.NettyEventLoop;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,7 @@ final class GeneratorLoop implements AutoCloseable {
             RunPlan plan,
             Target target,
             SslContext sslContext,
+            Consumer<Channel> configureChannel,
             SplittableRandom random,
             Violations violations) {
         this.plan = plan;
@@ -88,7 +91,7 @@ final class GeneratorLoop implements AutoCloseable {
             LOGGER.error("A simulated client failed on thread={}", thread.getName(), failure);
             violations.add(Check.CLIENT_ERRORS, "A simulated client threw " + failure);
         }));
-        var sockets = new WebSocketTransport(loop, sslContext);
+        var sockets = new WebSocketTransport(loop, sslContext, configureChannel);
         transport = (url, documentId, listener) -> new MeasuredConnection(this, sockets, url, documentId, listener);
         measuredStartNanos = plan.workload().warmupSeconds() * SECOND_NANOS;
         stopNanos = plan.workload().computeStopSecond() * SECOND_NANOS;

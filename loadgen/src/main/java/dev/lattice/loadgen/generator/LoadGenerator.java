@@ -20,6 +20,7 @@ import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.RunPlan.DocumentShare;
 import dev.lattice.loadgen.workload.Workload;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,6 +75,18 @@ public final class LoadGenerator implements AutoCloseable {
     public LoadGenerator(
             RunPlan plan, int generatorIndex, Target target, @Nullable Integer threadCount, Consumer<String> progress)
             throws IOException {
+        this(plan, generatorIndex, target, threadCount, channel -> {}, progress);
+    }
+
+    /** @param configureChannel is called for the channel of each Java client's connection */
+    public LoadGenerator(
+            RunPlan plan,
+            int generatorIndex,
+            Target target,
+            @Nullable Integer threadCount,
+            Consumer<Channel> configureChannel,
+            Consumer<String> progress)
+            throws IOException {
         this.plan = plan;
         this.workload = plan.workload();
         this.generatorIndex = generatorIndex;
@@ -96,7 +109,14 @@ public final class LoadGenerator implements AutoCloseable {
         for (int index = 0; index < (hasVisitors ? 2 : 1) * loopCount; index++) {
             String lagTimelineName = index < loopCount ? Measurements.GENERATOR_LAG : Measurements.IDLE_CLIENT_LAG;
             loops.add(new GeneratorLoop(
-                    "generator-" + index, lagTimelineName, plan, target, sslContext, random.split(), violations));
+                    "generator-" + index,
+                    lagTimelineName,
+                    plan,
+                    target,
+                    sslContext,
+                    configureChannel,
+                    random.split(),
+                    violations));
         }
         population = new ClientPopulation(plan, generatorIndex, loops, loopCount, populationRandom);
     }

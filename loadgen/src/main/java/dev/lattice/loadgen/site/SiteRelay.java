@@ -14,10 +14,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.UnixChannelOption;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * Forwards TCP connections with the delays and faults of a wide-area network. It needs Linux. Several processes may
@@ -55,7 +52,7 @@ public final class SiteRelay implements AutoCloseable {
     private final EventLoopGroup siteLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
 
     private final NettyEventLoop clientLoop = new NettyEventLoop("relay-clients");
-    private final Map<List<String>, LinkDirection> directions = new ConcurrentHashMap<>();
+    private final LinkTable links = new LinkTable();
 
     public SiteRelay() {
         clientLoop.setPollInterval(() -> CLIENT_POLL_INTERVAL_NANOS);
@@ -72,8 +69,7 @@ public final class SiteRelay implements AutoCloseable {
 
     /** Returns once {@code route.listenAddress()} accepts connections. */
     public void addRoute(Route route) {
-        LinkDirection forward = getDirection(route.source(), route.destination(), route.roundTripMillis());
-        LinkDirection backward = getDirection(route.destination(), route.source(), route.roundTripMillis());
+        Link link = links.addLink(route);
         new ServerBootstrap()
                 .group(
                         List.of(LinkFault.CLIENTS, TOOLS).contains(route.source())
@@ -84,21 +80,15 @@ public final class SiteRelay implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        new Connection(channel, route.targetAddress(), forward, backward)
-                                .scheduleHandshake(forward.getDelayNanos() + backward.getDelayNanos());
+                        new Connection(channel, link).scheduleHandshake(link.getRoundTripNanos());
                     }
                 })
                 .bind(route.listenAddress())
                 .syncUninterruptibly();
     }
 
-    /** Replaces all faults. */
-    public void setFaults(List<LinkFault> faults) {
-        directions.values().forEach(direction -> direction.selectFault(faults));
-    }
-
-    public String formatMetrics() {
-        return directions.values().stream().map(LinkDirection::formatMetrics).collect(Collectors.joining());
+    public LinkTable getLinks() {
+        return links;
     }
 
     @Override
@@ -107,26 +97,16 @@ public final class SiteRelay implements AutoCloseable {
         clientLoop.close();
     }
 
-    private LinkDirection getDirection(String source, String destination, int roundTripMillis) {
-        return directions.computeIfAbsent(
-                List.of(source, destination),
-                unused -> new LinkDirection(source, destination, TimeUnit.MILLISECONDS.toNanos(roundTripMillis) / 2));
-    }
-
     /** The kernel accepts at once, so the relay adds the handshake's round trip before it connects to the target. */
     private static final class Connection {
         private final Channel accepted;
-        private final InetSocketAddress targetAddress;
-        private final LinkDirection forward;
-        private final LinkDirection backward;
+        private final Link link;
         private final DelayPipe forwardPipe;
 
-        Connection(Channel accepted, InetSocketAddress targetAddress, LinkDirection forward, LinkDirection backward) {
+        Connection(Channel accepted, Link link) {
             this.accepted = accepted;
-            this.targetAddress = targetAddress;
-            this.forward = forward;
-            this.backward = backward;
-            forwardPipe = new DelayPipe(forward, accepted);
+            this.link = link;
+            forwardPipe = new DelayPipe(link.forward(), accepted);
             accepted.pipeline().addLast(forwardPipe);
         }
 
@@ -135,11 +115,11 @@ public final class SiteRelay implements AutoCloseable {
         }
 
         private void finishHandshake() {
-            boolean isCut = forward.isCut() || backward.isCut();
+            boolean isCut = link.isEitherDirectionCut();
             if (!accepted.isOpen() && (isCut || !forwardPipe.hasBytes())) {
                 forwardPipe.discardChunks();
             } else if (isCut) {
-                scheduleHandshake(DelayPipe.RETRY_NANOS);
+                scheduleHandshake(DelayQueue.RETRY_NANOS);
             } else {
                 connectToTarget();
             }
@@ -152,12 +132,12 @@ public final class SiteRelay implements AutoCloseable {
                     .handler(new ChannelInitializer<>() {
                         @Override
                         protected void initChannel(Channel channel) {
-                            var backwardPipe = new DelayPipe(backward, channel);
+                            var backwardPipe = new DelayPipe(link.backward(), channel);
                             channel.pipeline().addLast(backwardPipe);
                             backwardPipe.startDelivery(accepted);
                         }
                     })
-                    .connect(targetAddress);
+                    .connect(link.targetAddress());
             connection.addListener(result -> {
                 if (result.isSuccess()) {
                     forwardPipe.startDelivery(connection.channel());

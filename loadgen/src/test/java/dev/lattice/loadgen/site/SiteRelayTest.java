@@ -56,7 +56,7 @@ class SiteRelayTest {
             assertThat(measureTransferMillis(client, server)).isGreaterThanOrEqualTo(ROUND_TRIP_MILLIS / 2);
             assertThat(measureTransferMillis(server, client)).isGreaterThanOrEqualTo(ROUND_TRIP_MILLIS / 2);
 
-            relay.setFaults(List.of(new LinkFault("b", "a", false, 100)));
+            relay.getLinks().setFaults(List.of(new LinkFault("b", "a", false, 100)));
             assertThat(measureTransferMillis(server, client)).isGreaterThanOrEqualTo(100 + ROUND_TRIP_MILLIS / 2);
         }
     }
@@ -77,7 +77,7 @@ class SiteRelayTest {
             assertThat(server.getInputStream().readAllBytes()).isEqualTo(expectedBytes);
         }
         sender.get();
-        assertThat(relay.formatMetrics())
+        assertThat(relay.getLinks().formatMetrics())
                 .contains(SiteRelay.BYTES_METRIC + "{link=\"sites\",source=\"a\",destination=\"b\"} "
                         + expectedBytes.length);
     }
@@ -86,13 +86,13 @@ class SiteRelayTest {
     void holdsOnlyTheCutDirectionUntilItReturns() throws IOException {
         try (Socket client = connectClient();
                 Socket server = acceptClient()) {
-            relay.setFaults(List.of(new LinkFault("a", "b", true, 0)));
+            relay.getLinks().setFaults(List.of(new LinkFault("a", "b", true, 0)));
             client.getOutputStream().write(7);
             measureTransferMillis(server, client);
             server.setSoTimeout(SILENCE_MILLIS);
             assertThatThrownBy(() -> server.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
 
-            relay.setFaults(List.of());
+            relay.getLinks().setFaults(List.of());
             server.setSoTimeout(TIMEOUT_MILLIS);
             assertThat(server.getInputStream().read()).isEqualTo(7);
         }
@@ -100,12 +100,12 @@ class SiteRelayTest {
 
     @Test
     void completesNoHandshakeWhileEitherDirectionIsCut() throws IOException {
-        relay.setFaults(List.of(new LinkFault("b", "a", true, 0)));
+        relay.getLinks().setFaults(List.of(new LinkFault("b", "a", true, 0)));
         try (Socket client = connectClient()) {
             listener.setSoTimeout(SILENCE_MILLIS);
             assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
 
-            relay.setFaults(List.of());
+            relay.getLinks().setFaults(List.of());
             listener.setSoTimeout(TIMEOUT_MILLIS);
             try (Socket server = acceptClient()) {
                 measureTransferMillis(client, server);
