@@ -55,3 +55,32 @@ Sites are 15 ms apart, and clients at 80 ms with TLS. The runs with 814 connecti
 - Nothing was lost, duplicated or reordered, and no healthy phase had an eviction or an owner change. The fastest keystroke took 96.0 ms, against the 95 that the round trips allow.
 - The 12 minutes shared their cores with the test suites. At the return a keystroke waited 10.8 s, which breaks promise 4, while the generator itself lagged by up to 14 s. That needs a run on free cores.
 - In that outage the isolated coordinator's open files rose from 61 to over 190. [Its probes leaked sockets](bugs/probe-leaks-socket.md).
+
+## A quarter of the peak
+
+**Problem.** No run of that size was valid. I guessed that the relays waited for cores, and that the generators' G1 paused. Both were true, but the main cause was that the machine was full.
+A profile at 3% of the peak gave 13 µs for each relayed packet, two thirds of it in the kernel, so better Java would have saved little. This kernel has neither `netem` nor `fq`.
+
+Each row is three runs on 32 virtual AMD EPYC cores, with JDK 17 and seeds 4501 to 4503. Rows 1 and 2 alternated, and so did rows 3 and 4.
+
+```sh
+./lattice bench three-sites --scale 0.25 --duration 20s --set connectionsPerSecond=10000 \
+  --set stored.documents=6000 --set stored.characters=1000 --set stored.largeDocuments=100 --seed 4501
+```
+
+| Clients' delay | Relays' priority | Generators | Cores of relays; generators | Clients' packets over 5 ms late | Generator lag p99 | Worst class's p99 (ms) | Valid |
+|---|---|---|---|---|---|---|---|
+| 15 relays | Normal | G1 | 6.2 to 6.6; 8.5 to 10.0 | 4.5, 55, 13% | 6.7, 47, 11 | 252, 717, 288 | 0 |
+| 15 relays | Real-time | ZGC | 6.4 to 7.2; 9.2 to 9.4 | 0% | 112, 52, 25 | 993, 643, 494 | 0 |
+| In the generators | Real-time | G1 | 1.0; 11.1 to 12.4 | 0.88, 1.73, 0.82% | 4.7, 12, 4.6 | 211, 379, 234 | 2 |
+| **In the generators** | **Real-time** | **ZGC** | 1.0; 10.7 to 12.2 | 0.20, 0.64, 0.25% | 2.8, 4.3, 3.0 | 174, 241, 216 | 3 |
+
+- **The generators delay their own sockets,** below TLS, with the relay's queue. That saves 3 to 4 cores net. They serve the relay's faults and counters, so its limit of 1% late packets applies to them.
+  The objection in the first table does not: no node has a hook, and the links between sites, HTTP and SDK clients still pass a relay. A run with SDK clients, with one generator or on a given cluster uses relays for everything.
+  One behavior differs: a paused reader fills only the kernel's buffers, without the relay's 4 MiB.
+- **Real-time priority** made the relays punctual, and on the full machine made everything else worse. It stays for the two relays between sites, which were up to 3.75% late in row 1. I did not time rows 3 and 4 without it.
+  The JVM refuses a negative `JavaPriority10_To_OSPriority`, so the relay calls `chrt`.
+- **ZGC** came with a pretouched heap and `ActiveProcessorCount`, which I did not separate. Together they cut the lag's p99.9 from 23 to 44 ms to 6 to 19.
+
+**The target is still missed:** one of the three valid runs is under 200 ms, and with the warm-up they have 300, 407 and 323 ms, from their first 4 to 8 s. The run with 241 ms had 10 owner changes in its measured seconds.
+I did not find out why. The servers take 10.1 to 10.6 cores, and the machine is still 70% busy. `lost-site` has not run at this size.
