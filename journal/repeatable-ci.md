@@ -90,7 +90,7 @@ On 2 cores, a fresh clone of `8caffda7` built in 89 s, and all 28 suites passed 
 
 ## The search for the next flaky test
 
-CI had refused five of ten submissions. This search used five cores for an hour, on `d5e15733` and three later commits. It left out the tests of the coordinators, whose race has [its own entry](bugs/term-ends-during-commit.md).
+CI had refused five of ten submissions. This search used five cores for an hour, on `d5e15733` and later commits. It left out the tests of the coordinators, whose race has [its own entry](bugs/term-ends-during-commit.md).
 
 | Test | Cause | Change | Evidence |
 |---|---|---|---|
@@ -121,12 +121,13 @@ A test with a fixed seed is repeatable only if nothing else is random, such as t
 | The gateway's tests with sockets | 32 to 57; `JwtVerifierTest` 21, `SlowTransferTest` 15 |
 | `FloorTest`, `SiteRelayTest`, `LatticeClientTest`, `BatchPartitionTest`, `TombstoneSalvageTest` | 22 to 29 |
 | The other tests of `archive` except `ValueFileTest`, and those of `log` on RocksDB | 10 to 12 |
-| `InspectionTest`, `MonitoringTest`, `OutageDetectorTest`, `SecretRotationTest` | 8 to 10 |
-| Ten other classes of `cli` with a cluster | 1 or 2, which says little |
+| `InspectionTest`, `MonitoringTest`, `OutageDetectorTest`, `SecretRotationTest` | 8 to 12 |
+| 13 other classes of `cli` with a cluster | 1 to 3, which says little |
 | The SDK's cluster tests, with a quarter of all messages and requests delayed by up to 60 to 150 ms | 10 to 36 for 26 short tests, and 1 or 2 for the others |
 | The editor's 433 cases in Chromium, with such delays of up to 200 ms and four workers on five busy cores, without the failover files and `long-reconnection` | 1 |
+| 50 of them in Firefox, with the same delays | 1 |
 
-`upgrade`, `release`, the benchmark suites and the conformance runs were not repeated.
+`BackupTest`, `upgrade`, `release`, the benchmark suites and the conformance runs were not repeated.
 
 Some failures were the search's own. A rebuild deleted classes under running JVMs; one start of a coordinator timed out at that moment, and its log was not kept. The first runner lacked `lattice.home`, and a suffix that made document IDs unique broke two tests of comments.
 
