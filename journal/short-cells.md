@@ -30,6 +30,24 @@ At [the three-site peak](three-site-peak.md#the-lost-site-and-single-faults), ed
 
 The cost: in a busy cell, a second machine that becomes moderately slow keeps its work until the first is back. A node so overloaded that its probes take 500 ms is still evicted once.
 
+## On real processes: no proof of a gain
+
+One cell on three local sites, 15 ms apart. Each sequencer shared one core with three or four busy loops, and everything else ran on three cores. The owner's zone was cut and healed. "Before" is `d5e15733`.
+Nearly all runs were invalid for the lag of generators or relays, and there are fewer than three pairs of each workload. The longest pause is at least 5.7 s in any build, the time in which idle clients notice a cut.
+
+| Keystrokes/s, and the cut | Evictions within 30 s of the return: before; after | Longest pause, s: before; after |
+|---|---|---|
+| 5,900, for 70 s | 2; 0 | 5.8; 5.9 |
+| 6,400, for 25 s | 1; 0 | **13.6**; 6.1 |
+| The same, another seed | 0; 0 | 6.5; 6.0 |
+| 4,600 in single-typist documents, for 35 s | 0; 0 | 5.8; 5.8 |
+
+The old build also evicted all three nodes within 23 s of a return, in a run at 8,400 with one busy loop. In three of four runs, the new one evicted a node about 45 s after the return, when the cell was complete.
+
+**The 13.6 s are not to this change's credit.** A node of the complete cell was evicted 2.4 s before the cut, so one survivor took over every shard. The new build can do the same. The alternating evictions of two survivors did not appear here, and the simulator shows their first step.
+
+Not built: making conflict checks, copies and loads yield further to commits.
+
 ## Wrong guesses
 
 - I first ended the protection as soon as the returning node had two thirds. In `ShortCellTest`, the loaded node was evicted at that moment, since a report outlives its cause by 6 s.
