@@ -425,3 +425,36 @@ A model reader that wrote none of them, on `d5e15733`. Every such file that had 
 | `defaults.json`, `WorkloadBuilder`, `hot-room-negotiating.json`, `hot-room-structured.json` | Two more workloads. The new fields are off by default, so no existing workload or limit changes |
 | `StructuredContract` | Deterministic for a document ID |
 | `CommentWriter` | It sleeps 500 ms after each reply, so a slow server gets fewer than two a second. It gives background load, and no measurement |
+
+## Second reading of the changes from `d5e15733` to `bd1f56a2`
+
+A model reader that wrote none of them. No fault test's limit, timing or seed has changed. The SDK's random schedules have one more action, so each of their seeds now gives another schedule.
+
+| File | Change | Verdict |
+|---|---|---|
+| `UndeclaredMovesTest` | An expected failure is now an ordinary case | Stricter |
+| `random-user.ts`, `random-actions.ts`, `schedule.ts` | No paste counts as a key; `typeAndPaste` | Stricter, with the same seeds and counts |
+| `safety-oracle.ts` | A kept passage accepts a fragment if any occurrence touches it, not only the last | Weaker, only where duplicated letters repeat a fragment. The oracle already identifies a fragment by its text |
+| `declarations.test.ts` | Two pastes declare the offline flag | As strict: it compares the whole declaration |
+| `returning-text.test.ts`, `chosen-text.test.ts`, `MemberMonitorTest`, `AdminDecisionsTest`, `SiteRelayTest` | Moved cases, and new setup methods | The same assertions |
+| `JwtVerifierTest` | A fetch may take 1 minute instead of 2 s | The same assertions. The test of that timeout keeps 2 s |
+| `WebSocketServerTest` | The fake owner encodes off its loop | The same assertions and limits |
+| `DashboardSampleTest`, `ResultMergerTest` | A figure without samples is NaN | Stricter |
+| `load-balancer.ts`, `port-range.ts` | A port range is released | No check changed |
+| `log.pml`, `check.sh` | Several delegates | The existing instances have one, as before. In a run of all small instances, the invariant held in 9 and failed in the 28 that must fail |
+
+### The benchmark
+
+| Change | Verdict |
+|---|---|
+| A target without samples makes the run invalid | Stricter, since it used to be met or omitted. A dashboard without reports is invalid instead of missed, and neither passes |
+| Child generators delay their own sockets | The same delay of each direction, handshake and close, from the relay's own queue, and the same limit on late packets. Any other address still passes a relay. The 4 MiB window is gone, so a client's write never blocks in a cut. **No test covers the command's wiring,** such as a fault that reaches a generator |
+| Real-time relays, and the generators' collector and heap | No delay is shorter than configured, and no check changed. They remove lag of the apparatus, so **local latencies and generator cores are not comparable with earlier runs** |
+| The zones of local gateways | Different with several cells, and now even |
+
+### Product changes
+
+- **The end of a coordinator's term** had [two defects](bugs/term-ends-during-commit.md), which the reader reproduced and the author fixed. In ZooKeeper 3.9.7's source, no joined thread needs the server's monitor, which the joining thread holds.
+- **The abstention** delays an election by at most 5 s, and uses only the existing report request. It was not run beside an earlier release.
+- No lost edit or wrong answer was found by reading eviction, placement, `DocumentStream`, the conflict detector and the SDK.
+- With four JVMs on two cores, `TermEndTest` and `ElectionAbstentionTest` passed 32 of 32 runs, and `SocketDelayTest` and `SiteRelayTest` 24 of 24.
