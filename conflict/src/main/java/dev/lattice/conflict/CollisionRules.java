@@ -349,6 +349,14 @@ final class CollisionRules {
         }
     }
 
+    /** Disputes what an unknown deletion or format may have lost to {@code hunk}. Its deleted text is marked only if that returns. */
+    void disputeUncheckedText(Hunk hunk) {
+        IdList returned = hunk.inserted.subtract(IdList.fromRun(
+                Window.createId(hunk.getEdit().seq, 0),
+                hunk.getEdit().insertedText.length()));
+        disputes.addDispute(hunk.removed.concat(returned), LOST_CHANGE, false, List.of(hunk.toParty()));
+    }
+
     private void disputeText(Hunk hunk, IdList text, IdList neighbors, int fault, List<Party> parties) {
         disputes.addDispute(text.concat(neighbors.subtract(hunk.separators)), fault, false, parties);
         disputes.addDispute(neighbors.intersect(hunk.separators), fault, true, parties);

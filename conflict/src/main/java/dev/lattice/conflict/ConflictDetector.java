@@ -29,7 +29,7 @@ public final class ConflictDetector {
     /** An edit that names an older version is marked without a check. */
     static final int MAX_REPLAY_COUNT = 100_000;
 
-    /** The limit for a version that only the source of a concurrent entry names. */
+    /** The limit for a version that only a concurrent entry names. */
     private static final int MAX_INDIRECT_REPLAY_COUNT = 20_000;
 
     /** Entries before the oldest named version, from which the screens of concurrent edits are rebuilt. */
@@ -103,6 +103,7 @@ public final class ConflictDetector {
             extendWindow(log, oldestSeq);
             for (LoggedEdit edit : batch) {
                 resolveConcurrentSources(log, edit);
+                resolvePartialEdits(log, edit);
                 if (hasDisputes() && ActionReader.getDeclaration(edit).isOpaque()) {
                     resolveUndeclaredMoves(log, edit);
                 }
@@ -169,10 +170,7 @@ public final class ConflictDetector {
         if (checker.unresolvedSeqs.isEmpty()) {
             return;
         }
-        Declaration declaration = ActionReader.getDeclaration(edit);
-        boolean isPlain = declaration.references().isEmpty();
-        long minSeq = Math.max(
-                1, edit.seq() - Math.min(maxReplayCount, isPlain ? MAX_INDIRECT_REPLAY_COUNT : MAX_REPLAY_COUNT));
+        long minSeq = getMinIndirectSeq(edit);
         for (long afterSeq = findOldestSeq(edit); ; ) {
             long oldestSeq = afterSeq;
             for (long seq : checker.unresolvedSeqs.tailMap(afterSeq, false).values()) {
@@ -186,6 +184,26 @@ public final class ConflictDetector {
             afterSeq = oldestSeq;
             minSeq = Math.max(minSeq, edit.seq() - MAX_INDIRECT_REPLAY_COUNT);
         }
+    }
+
+    /**
+     * Replays the versions that the {@link PartialEdits} since those of {@code edit} need. Partial entries among the replayed ones are
+     * not concurrent with {@code edit}, so one replay causes no other.
+     */
+    private void resolvePartialEdits(EditLog log, LoggedEdit edit) {
+        if (checker.partialEdits.hasEditAfter(0)) {
+            long requiredSeq = checker.partialEdits.findRequiredSeq(findOldestSeq(edit));
+            if (requiredSeq >= getMinIndirectSeq(edit)) {
+                extendWindow(log, requiredSeq);
+            }
+        }
+    }
+
+    /** Returns the oldest version that is replayed because an entry concurrent with {@code edit} names it. */
+    private long getMinIndirectSeq(LoggedEdit edit) {
+        boolean isPlain = ActionReader.getDeclaration(edit).references().isEmpty();
+        return Math.max(
+                1, edit.seq() - Math.min(maxReplayCount, isPlain ? MAX_INDIRECT_REPLAY_COUNT : MAX_REPLAY_COUNT));
     }
 
     /** {@code edit} may paste text that was cut before the window, in or beside a dispute, or delete disputed text that was copied before it. */

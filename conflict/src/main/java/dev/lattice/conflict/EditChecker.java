@@ -35,6 +35,7 @@ final class EditChecker {
     final Repairs repairs;
     final UndeclaredMoves moves;
     final ChosenText chosenText;
+    final PartialEdits partialEdits;
 
     /** For each entry with a source that is older than the window, the oldest such version. */
     final NavigableMap<Long, Long> unresolvedSeqs = new TreeMap<>();
@@ -68,6 +69,7 @@ final class EditChecker {
         links = new IdLinks(window, disputes, touches);
         chosenText = new ChosenText(window, disputes, links);
         distantEdits = new DistantEdits(window, touches);
+        partialEdits = new PartialEdits(window.baseSeq);
     }
 
     long estimateHeapBytes() {
@@ -154,6 +156,7 @@ final class EditChecker {
             addDeclaredDisputes(action, references, identities);
         }
         int reach = checkAction(action, duplicates, mode);
+        partialEdits.addEdit(logged, declaration);
         if (mode == Mode.CHECK) {
             disputes.endedFaults.restoreFaults(edit, sources, disputes);
             RestoreClientId.parseClientId(logged.clientId())
@@ -270,6 +273,9 @@ final class EditChecker {
         Edit edit = action.action().edit();
         boolean isConcurrent = action.action().seenSeq() < edit.foreignSeq || edit.seq < window.getHeadSeq();
         boolean isChecked = mode == Mode.CHECK && (isConcurrent || !disputes.isEmpty() || !duplicates.isEmpty());
+        boolean meetsPartialEdit = mode == Mode.CHECK
+                && isConcurrent
+                && partialEdits.hasEditAfter(action.action().seenSeq());
         int reach = 0;
         int nextIndex = 0;
         // The hunks that have already inserted what this action restores or chooses.
@@ -296,6 +302,9 @@ final class EditChecker {
             }
             if (mode == Mode.CHECK && (!action.isKnown() || (isChecked && isOverBudget))) {
                 rules.disputeHunk(hunk);
+            }
+            if (meetsPartialEdit && !isOverBudget) {
+                rules.disputeUncheckedText(hunk);
             }
             if (!isOverBudget) {
                 chosenText.addHunk(hunk, isChecked);
