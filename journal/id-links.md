@@ -68,6 +68,4 @@ A search of 8,000 seeds from 1500000001 failed two checks of wordings: [wording-
 
 With both fixed, 28,000 seeds from there had no wrong wording, and two unmarked faults. One is [fixed](bugs/word-joined-by-two-deletions.md). After that, 20,000 seeds from 1510000001 had no failure.
 
-**Open: seed 1500016169,** only with new owners and no replay margin. A redo of a format is logged empty, because a concurrent restore has removed that format. The owner changes. A third user, who has not seen the redo, replaces the text and undoes that. `Buyer` returns without the format, and only the words after it are marked. Without an owner change, all of it is.
-
-The probable cause, which I did not confirm: the new window starts after the redo's screen, so the redo has only its empty logged form. The product replays 128 more entries, so there the screen would have to be older than that. **Not built:** a replay back to the screen of each concurrent entry. In a busy document each replay would name older screens, up to the limit of 20,000 entries.
+The other, seed 1500016169, is [fixed](bugs/overridden-change-before-window.md) too. I had first rejected a replay back to the screen of each concurrent entry, because in a busy document each replay would name older screens. That holds only if replayed entries count as concurrent.

@@ -282,6 +282,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [paste-splits-padded-words](paste-splits-padded-words.md) | a paste stored `N o party` and `1, 500,000` |
 | [pasted-export-loses-line-format](pasted-export-loses-line-format.md) | a pasted HTML export lost the format of its last line |
 | [one-way-cut-degrades-gateway](one-way-cut-degrades-gateway.md) | a zone that received nothing degraded the only working gateway |
+| [overridden-change-before-window](overridden-change-before-window.md) | after an owner change, text returned unmarked without a concurrent format |
 | [probe-backlog-doubles-probation](probe-backlog-doubles-probation.md) | after a partition, a healthy sequencer reported itself degraded for minutes |
 | [probe-leaks-socket](probe-leaks-socket.md) | a coordinator kept a socket for each probe of a silent member |
 | [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
