@@ -6,6 +6,7 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.testkit.SimulatedCoordinator;
 import java.time.Duration;
@@ -126,6 +127,38 @@ class VersionReuseTest {
         cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(cluster.readRecord(MetadataTable.NODES, "node-0")).isEqualTo(registration);
+    }
+
+    /** A forced recovery must not mistake these replicas for empty ones. */
+    @Test
+    void replicasReportPendingShardUntilTakeoverOfLostRecordTimesOut() {
+        cluster.commitEntries(0, 3);
+        cluster.assertReplicasConverge();
+        assertThat(nodes).allMatch(node -> getStatus(node).pendingShards().isEmpty());
+        Runnable rollBack = coordinator.takeSnapshot();
+        TestNode claimant = nodes.get(1);
+        cluster.isolateNode(claimant);
+        coordinator.putRecord(MetadataTable.SHARDS, "0", createClaim(9, claimant.getNodeId()));
+        cluster.runFor(Duration.ofMillis(20));
+        rollBack.run();
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(oldNodes).map(VersionReuseTest::getStatus).allSatisfy(status -> {
+            assertThat(status.ownerlessLogs()).isEmpty();
+            assertThat(status.pendingShards()).containsExactly(0);
+        });
+
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(oldNodes).map(VersionReuseTest::getStatus).allSatisfy(status -> {
+            assertThat(status.ownerlessLogs()).containsOnlyKeys(0);
+            assertThat(status.pendingShards()).isEmpty();
+        });
+    }
+
+    private static ReplicationStatus getStatus(TestNode node) {
+        return node.getLog().getHealth().replication();
     }
 
     private ShardRecord createClaim(long epoch, String owner) {

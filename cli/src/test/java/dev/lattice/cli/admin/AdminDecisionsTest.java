@@ -130,7 +130,8 @@ class AdminDecisionsTest {
     @Test
     void countsFollowerThatItsOwnerCannotReachAsUnavailable() {
         addShard("a", "b", "c");
-        addLiveNode("a", List.of(0), List.of(), new ReplicationStatus(Map.of(), Map.of("c", List.of(0)), 0, 0));
+        addLiveNode(
+                "a", List.of(0), List.of(), new ReplicationStatus(Map.of(), List.of(), Map.of("c", List.of(0)), 0, 0));
         addLiveNode("b", List.of(), List.of());
         addLiveNode("c", List.of(), List.of());
 

@@ -70,6 +70,9 @@ public final class ShardRecoveryPlanner {
                     .equals(collectLogs(earlierStatuses, record.shard()).keySet())) {
                 continue;
             }
+            if (hasUnreportedLog(record.shard(), lostNodes)) {
+                continue;
+            }
             var survivingLogs = new TreeMap<>(logs);
             lostNodes.forEach(survivingLogs::remove);
             logs.forEach((nodeId, log) -> {
@@ -103,6 +106,15 @@ public final class ShardRecoveryPlanner {
             }
         }
         return record.awaitsRecovery() ? record.withNewGeneration(record.recoveryEpoch()) : record;
+    }
+
+    /** A lease makes a running sequencer omit its log of {@code shard}, which may be higher than every reported one. */
+    private boolean hasUnreportedLog(int shard, List<String> lostNodes) {
+        return Stream.concat(earlierStatuses.values().stream(), liveStatuses.values().stream())
+                .filter(status -> !lostNodes.contains(status.nodeId()))
+                .map(NodeStatus::replication)
+                .anyMatch(replication ->
+                        replication != null && replication.pendingShards().contains(shard));
     }
 
     private void requireLogReports() {

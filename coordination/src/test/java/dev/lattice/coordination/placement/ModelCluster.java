@@ -259,6 +259,7 @@ final class ModelCluster {
                         List.of(),
                         new ReplicationStatus(
                                 Map.of(),
+                                List.of(),
                                 Map.copyOf(laggingShardsByNode),
                                 receivedPageCounts.getOrDefault(nodeId, 0),
                                 0)));

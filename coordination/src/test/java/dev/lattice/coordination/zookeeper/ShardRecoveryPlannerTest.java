@@ -135,6 +135,32 @@ class ShardRecoveryPlannerTest {
                 .containsExactly(new ShardRecord(0, 1032, "a", List.of("a", "b", "c"), List.of(), 1032));
     }
 
+    @Test
+    void waitsForLogsThatLeaseOfTakeoverOmits() {
+        addShard("a", "b", "c");
+        List<String> members = List.of("a", "b", "c");
+        members.forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of(), Map.of(), List.of(0)));
+        addLiveNode("learner", List.of(), List.of(), Map.of(0, LOG));
+
+        assertThat(planRecords()).isEmpty();
+
+        members.forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of(), Map.of(0, LATER_LOG)));
+
+        assertThat(new ShardRecoveryPlanner(records, earlierStatuses, laterStatuses).planRecoveries(List.of(), true))
+                .extracting(recovery -> recovery.record().replicas())
+                .containsExactly(members);
+    }
+
+    @Test
+    void waitsForOmittedLogUnlessItsNodeIsLost() {
+        addShard("a", "b", "x");
+        addLiveNode("a", List.of(), List.of(), Map.of(0, LOG));
+        addLiveNode("b", List.of(), List.of(0), Map.of(), List.of(0));
+
+        assertThat(planRecords("x")).isEmpty();
+        assertThat(planRecords("b", "x")).hasSize(1);
+    }
+
     private void addMovingShard() {
         records.add(new Versioned<>(new ShardRecord(0, 7, "a", List.of("a", "b", "c"), List.of("x", "y", "z"), 0), 0));
     }
@@ -156,6 +182,15 @@ class ShardRecoveryPlannerTest {
             List<Integer> servingShards,
             List<Integer> unverifiedShards,
             Map<Integer, ReplicaLog> ownerlessLogs) {
+        addLiveNode(nodeId, servingShards, unverifiedShards, ownerlessLogs, List.of());
+    }
+
+    private void addLiveNode(
+            String nodeId,
+            List<Integer> servingShards,
+            List<Integer> unverifiedShards,
+            Map<Integer, ReplicaLog> ownerlessLogs,
+            List<Integer> pendingShards) {
         var status = new NodeStatus(
                 nodeId,
                 1,
@@ -172,7 +207,7 @@ class ShardRecoveryPlannerTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                new ReplicationStatus(ownerlessLogs, Map.of(), 0, 0));
+                new ReplicationStatus(ownerlessLogs, pendingShards, Map.of(), 0, 0));
         earlierStatuses.put(nodeId, new Versioned<>(status, 0));
         laterStatuses.put(nodeId, new Versioned<>(status, 1));
     }

@@ -10,6 +10,7 @@ import dev.lattice.log.cluster.NodeHealth;
 import dev.lattice.log.cluster.Registration;
 import dev.lattice.log.cluster.ShardDirectory;
 import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogTail;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
@@ -270,6 +271,10 @@ public final class ShardHost {
         }
         return new ReplicationStatus(
                 ownerlessLogs,
+                IntStream.range(0, shards.size())
+                        .filter(this::isPending)
+                        .boxed()
+                        .toList(),
                 listLaggingShardsByFollower(),
                 services.transfers().getReceivedPageCount(),
                 scrubber.getAgeSeconds());
@@ -311,6 +316,21 @@ public final class ShardHost {
             shards.get(shard).resignRole();
             services.transfers().cancelTransfer(shard);
         }
+    }
+
+    /** See {@link ReplicationStatus#pendingShards}. A follower knows an epoch to have served once it has a commit of it. */
+    private boolean isPending(int shard) {
+        if (!services.leases().isRenewed(shard)) {
+            return false;
+        }
+        ShardRecord record = services.directory().getRecord(shard);
+        if (context.isLocalNode(record.owner())) {
+            return !hasQuorum(shard);
+        }
+        Replica replica = storage.getReplica(shard);
+        LogTail tail = replica.getTail();
+        return tail.getLastIndex() > 0
+                && tail.getPosition(replica.getCommitIndex()).epoch() < record.epoch();
     }
 
     /** A salvage, before the start or since, loses keys that no reader has met. */
