@@ -304,6 +304,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [record-versions-reused](record-versions-reused.md) | a lost coordinator write during a move lost acknowledged edits |
 | [recovery-deletes-last-copy](recovery-deletes-last-copy.md) | a recovery and an offline user each deleted one copy of a doubled wording |
 | [recovery-ignores-next-replicas](recovery-ignores-next-replicas.md) | `force-recover` ignored the next replicas of a move |
+| [recovery-misses-leased-logs](recovery-misses-leased-logs.md) | `force-recover` continued from an outdated copy while every replica ran |
 | [recovery-needs-seventh-stream](recovery-needs-seventh-stream.md) | with six documents on HTTP streams, stored edits were not saved |
 | [redirect-doubles-return-delay](redirect-doubles-return-delay.md) | a redirect counted as a return, and doubled the delay of the next one |
 | [redirect-limit-outlasts-return](redirect-limit-outlasts-return.md) | a client stayed outside its document's cell for two return delays |
@@ -361,6 +362,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [short-deletion-marks-equal-word](short-deletion-marks-equal-word.md) | a word that was deleted under a concurrent format marked any later insert of that word |
 | [shorter-link-refused-after-rotation](shorter-link-refused-after-rotation.md) | the editor refuses a valid link after a key rotation |
 | [simulator-false-failures](simulator-false-failures.md) | four seeds failed although the product was right |
+| [simulator-late-witness-and-syn](simulator-late-witness-and-syn.md) | two seeds failed on a true rollback detection, and on a connect without SYN retransmission |
 | [simulator-reads-damage-marker](simulator-reads-damage-marker.md) | the simulator failed while it waited for a repair |
 | [simulator-timeouts](simulator-timeouts.md) | a few seeds missed a timeout of the simulator after their faults had ended |
 | [sixth-stream-stalls-saving](sixth-stream-stalls-saving.md) | behind a proxy with a login cookie, a sixth tab stalled the other five |

@@ -22,6 +22,9 @@ import java.util.function.Function;
 public final class SimulatedNetwork {
     private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** The initial retransmission timeout of TCP (RFC 6298), after which an unanswered SYN is sent again. */
+    private static final long SYN_RETRANSMISSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Listener(SimulatedProcess process, Function<Link, LinkListener> acceptor) {}
 
     /** The minimum retransmission timeout of Linux. */
@@ -100,7 +103,7 @@ public final class SimulatedNetwork {
         var link = new SimulatedLink(this, process, host);
         link.setListener(listener);
         links.add(link);
-        simulation.schedule(sampleDelayNanos(), () -> completeConnection(link, host, port));
+        simulation.schedule(sampleDelayNanos(), () -> sendSyn(link, host, port, CONNECT_TIMEOUT_NANOS));
         return link;
     }
 
@@ -253,11 +256,17 @@ public final class SimulatedNetwork {
         links.remove(link);
     }
 
-    private void completeConnection(SimulatedLink link, String host, String port) {
+    private void sendSyn(SimulatedLink link, String host, String port, long remainingNanos) {
         String sourceHost = link.getProcess().getHost();
         Listener listener = listeners.get(host + "/" + port);
         if (isBlocked(sourceHost, host) || isBlocked(host, sourceHost)) {
-            simulation.schedule(CONNECT_TIMEOUT_NANOS, link::resetConnection);
+            if (remainingNanos > SYN_RETRANSMISSION_NANOS) {
+                simulation.schedule(
+                        SYN_RETRANSMISSION_NANOS,
+                        () -> sendSyn(link, host, port, remainingNanos - SYN_RETRANSMISSION_NANOS));
+            } else {
+                simulation.schedule(remainingNanos, link::resetConnection);
+            }
         } else if (listener == null || !listener.process().isAlive() || link.isClosed()) {
             link.resetConnection();
         } else {

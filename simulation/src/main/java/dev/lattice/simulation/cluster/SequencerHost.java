@@ -75,7 +75,8 @@ public final class SequencerHost extends Host {
 
     /**
      * Returns an action that rolls the disk and the crash marker back to their present state. It then resumes the present
-     * process if {@code withProcess}, and otherwise starts a new one.
+     * process if {@code withProcess}, and otherwise starts a new one. A new one may exit once too, if the journal has lost
+     * writes: a witness that it could not reach at its start can report them later.
      */
     public Runnable takeSnapshot(boolean withProcess) {
         SimulatedDisk savedDisk = createDisk();
@@ -83,6 +84,7 @@ public final class SequencerHost extends Host {
         var savedMarker = new SimulatedCrashMarker();
         crashMarker.copyTo(savedMarker);
         Program savedProgram = program;
+        long savedSyncCount = getSyncCount();
         Runnable startProcess =
                 withProcess ? takeProcessSnapshot(type -> type.getNestHost() == ObservedLog.class) : this::start;
         return () -> {
@@ -92,7 +94,7 @@ public final class SequencerHost extends Host {
             program = savedProgram;
             cluster.getCommitCheck().recordMachineRollback(getName());
             journal.setRolledBack(withProcess);
-            restartAllowed = withProcess;
+            restartAllowed = withProcess || getSyncCount() > savedSyncCount;
             startProcess.run();
         };
     }
