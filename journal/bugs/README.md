@@ -223,6 +223,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [level-3-reload-adds-marks](level-3-reload-adds-marks.md) | conflicts appear without an edit, if their marks were stored below level 4 |
 | [level-4-builds-differ](level-4-builds-differ.md) | two builds at feature level 4 had to work together |
 | [line-format-on-wrong-line](line-format-on-wrong-line.md) | a line format landed on another line after a concurrent split or join |
+| [lone-verdict-blocks-readiness](lone-verdict-blocks-readiness.md) | a current follower stayed unready while it alone judged its owner degraded |
 | [long-mark-lost-on-revision](long-mark-lost-on-revision.md) | a long mark was lost when its passage was pasted with another first word |
 | [long-marks-mark-unrelated-paste](long-marks-mark-unrelated-paste.md) | deleted long conflicts marked a large unrelated paste, and delayed a listing by 40 s |
 | [long-round-trip-never-opens](long-round-trip-never-opens.md) | at a round trip of 8 s, only the first key was saved |

@@ -16,6 +16,17 @@ class ReplicaLagTest {
     private final TestNode follower = cluster.getNode(2);
 
     @Test
+    void followerThatAloneJudgesOwnerDegradedIsNotLagging() {
+        cluster.commitEntries(0, 1);
+
+        follower.getLog().setDegradedNodes(List.of(owner.getNodeId()));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(owner.isServing(0)).isTrue();
+        assertThat(follower.getLog().getHealth().laggingReplicaCount()).isZero();
+    }
+
+    @Test
     void restartedReplicaLagsUntilItHoldsWhatWasCommittedMeanwhile() {
         follower.stopAndWait();
         for (int count = 0; count < 40; count++) {

@@ -80,7 +80,9 @@ final class Shard {
     boolean isLaggingMember() {
         return Quorum.isMember(getRecord(), services.context().getNodeId())
                 && ((follower.isCatchingUp() && !claim.hasPeerVote())
-                        || claim.isPersistentlyRefused()
+                        // A refused claim against an owner that renews its lease shows only that peers do not judge it
+                        // degraded.
+                        || (claim.isPersistentlyRefused() && !services.leases().isRenewed(shard))
                         || !services.isQuorumReachable(getRecord()));
     }
 
