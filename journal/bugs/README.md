@@ -237,6 +237,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [mismatched-tls-key](mismatched-tls-key.md) | a gateway whose key did not match its certificate was ready, and served nobody |
 | [missing-document-inspection](missing-document-inspection.md) | `admin document` did not say that a document is missing |
 | [missing-table-file](missing-table-file.md) | a sequencer with a missing table file never started |
+| [move-counts-two-stale-replicas](move-counts-two-stale-replicas.md) | a moving shard stayed unserved after a power loss and one empty disk |
 | [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
 | [moved-revision-repeats-clause](moved-revision-repeats-clause.md) | an author who chose its own wording twice got the clause twice |
 | [nested-undos-repeat-word](nested-undos-repeat-word.md) | two undos of unequal, overlapping deletions restore the shared word twice |

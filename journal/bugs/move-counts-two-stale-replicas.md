@@ -1,0 +1,8 @@
+# move-counts-two-stale-replicas: a moving shard stayed unserved after a power loss and one empty disk
+
+**Open. Found by** the simulator, with seed 151091690 on `7875fd29`, in 1 of 100,000 schedules. The shard waits, and no answer is wrong.
+
+**Cause.** Every node lost power just as a move stored its joint record. The new replica restarted under the earlier record, and became stale, apparently as a non-member. An old replica then lost its disk before the takeover had verified anything.
+`ReplicaAnswers.isSufficient` has no verified quorum then, and counts stale disks over both sets together. It finds two, although each set has one, so nobody claims the shard.
+
+**Not fixed.** Counting each set by itself may be enough, but it changes a safety rule that the model omits, and was not tried. By reading, `force-recover --lost-sequencers` with the emptied node continues the shard.
