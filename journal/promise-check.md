@@ -493,7 +493,7 @@ The checker reported each of 21 corruptions, in two records. A fault is a kill, 
 | d6d07fe9 | A drain beside a restarting sequencer, and then a site's empty disks | 3 | 5,888 | Passed, with a delay of 1.1 s and a p99 of 44 ms |
 | d6d07fe9 | The leading coordinator's site receives nothing | 2 | | Stopped at a deadline, before its check. The sequencers had no coordinator for 3.5 and 4.8 s, at a load average of 35 to 65. The gateways logged **an edit of 14.6 s** in the second cut |
 
-d6d07fe9 has the final code. It differs from cae4cb14 only in the fix of the drain.
+d6d07fe9 differs from cae4cb14 only in the fix of the drain. It was not the final code; see [the repeated check](#repeated-check-of-050).
 
 - **A site that sends but receives nothing, if it has the leading coordinator.** The others notice after 1.5 s, but the sequencers then had no coordinator for 3.5 to 10.2 s, in seven cuts. No shard fails over meanwhile.
   The probable cause is that the other two elect that member again, and wait the 4 s of `INIT_LIMIT_TICKS` for it. The simulator has no ZooKeeper, so `SiteTest` cannot show this. It was [confirmed and fixed later](coordinator-pre-vote.md). The relay cuts bytes, not packets, so a real cut may differ.
@@ -509,3 +509,59 @@ d6d07fe9 has the final code. It differs from cae4cb14 only in the fix of the dra
 | The same | d6d07fe9 | `hot-room` passed from both, with a p99 of 22 and 29 ms. `kill-owner` kept promises 1 to 4, but was invalid for generator lag: 627 ms with a p99 of 1,142 ms from the clone, whose cores the other run shared, and 24 ms with a p99 of 104 ms from the archive |
 
 Not checked: the peak load, browsers, TLS, S3, partitions of single nodes, unsynced writes, memory snapshots, restores to a time, returned Word drafts, revocations under faults, erasure from disks, and `.ci/run`.
+
+## Repeated check of 0.5.0
+
+Model-labelled. Another model that wrote none of the product repeated that check on **d439a32a**, after changes to the coordinators, eviction, placement, client moves and the conflict detector.
+**No run lost, duplicated or reordered an edit. One cut broke promise 4, and one dismissed conflict returned during a rolling upgrade.**
+
+The recorder and checker are those above, with a comparison of the list against the manual and the changelog, and these additions:
+
+- Faults of the leading coordinator: kills and pauses in a row, SIGTERM, old and empty disks, the loss of its quorum, and cuts of its site in each direction. A seed draws the faults, but not the workload.
+- Revocations, which the coordinators store. Each acknowledged one must refuse its token after 1 s, during faults too, and after a kill of every node.
+- Two offline SDK users in one clause: a move against a deletion, a number against its unit, and two words at one index must be marked and stop a freeze. Edits of separate clauses must not.
+
+The checker reported each of 23 corruptions. A run had four cores, which other tests also used. "Load" is the load average of the 32-core machine.
+
+| Seed | Faults | Count | Entries | Load | Longest delay | Steady p99 | Result |
+|---|---|---|---|---|---|---|---|
+| 9002 | One-way cuts, one at a time | 5 | 13,732 | 30 to 45 | 7.7 s | 53 ms | Passed |
+| 9005 | The same, and kills, pauses and lost disks of the leader's site | 17 | 43,524 | 94 to 178 | 7.7 s | 61 ms | Passed |
+| 9007 | One-way cuts, one at a time | 10 | 23,346 | 95 to 129 | **10.8 s** | 152 ms | **Broke promise 4;** no other violation |
+| 9004 | Coordinator faults back to back, while owners are killed and paused | 40 | 12,734 | 122 to 189 | Not judged | Not judged | Passed, after the correction below |
+| 9008 | Overlapping | 19 | 6,898 | About 120 | Not judged | Not judged | Passed |
+
+Three defects were the test's own. In 9004, the repetition of a rejected edit got the documented `client_closed`, and the checker expected only the first attempt's 403. It now accepts that code for a repetition that must be refused, and the same record was checked again.
+Seed 9006 ended without a check, because a fault looked for a leader while there was none. A rehearsal on 0f9d7fb5 passed `source` in the wrong shape, so its moves were unmarked; its 23 faults gave no other violation.
+
+### An election through the relay can take 4 s longer
+
+In 9 of 11 inbound cuts of the leader's site, edits waited 2.0 to 3.5 s. In the other two they waited 7.7 and 10.8 s, and the sequencers had no coordinator for about 5 s. A pause of that site took 7.7 s too.
+The first guess was that [the pre-vote](coordinator-pre-vote.md) had failed. ZooKeeper's election log, which was on for the last two cases, shows otherwise:
+
+1. The two connected members elect one of themselves.
+2. The follower connects 2 to 4 ms before the winner leads, and so before its quorum port is open.
+3. The relay accepts the connection and then closes it. The follower reads EOF and starts another election, which the winner does not join.
+4. The winner waits the 4 s of `INIT_LIMIT_TICKS`, and a second election succeeds.
+
+Without a proxy the connection is refused, which ZooKeeper should retry; that was not tested. In the cut of 10.8 s, most edits had arrived after 8 s, and those of the largest document (590 kB) took 3 s more.
+On an idle cluster, 42 more such cuts had a new leader after 1.7 to 2.3 s. The other 20 single faults delayed edits by at most 4.6 s.
+
+### A dismissed conflict returned during the upgrade
+
+The rolling upgrade from c90fd4fc, with that commit's SDK connected and through `raise-level 5`, kept all 6,742 entries and delayed an edit by at most 1.5 s. Its steady p99 was **201 ms,** at a load of about 120.
+
+One conflict was dismissed 2.3 s after its collision, and left the list. Two of four sequencers had been upgraded, and a third was restarting. The last one of 0.4.0, probably the owner, got SIGTERM 1 s after the dismissal. The next list had the conflict again, under a new ID, and it stayed.
+**The cause is not established.** The new ID names the colliding entry, so the new owner probably checked that entry again, without knowing of the dismissal.
+Four directed attempts, with 38 documents, did not reproduce it: a stopped upgrade, a rollback and a second upgrade, an old owner with new followers, and the same beside late edits.
+
+### Other checks
+
+| Check | Result |
+|---|---|
+| `cluster start` and `bench hot-room`, from a clone and from the archive of bd1f56a2, which has the code of d439a32a | The clone passed, with a p99 of 40 ms. The archive kept every promise, with 70 ms, but was invalid for a generator lag of 20.3 ms. The load was 60 to 90 |
+| `--fault kill-owner`, from both | Both kept promises 1 to 4, and were invalid for generator lag: 77 ms with a p99 of 153 ms from the archive, and 178 ms with **a p99 of 479 ms** from the clone, whose cores another run shared |
+| 69 of the 109 reproductions, among them all about coordinators and conflicts that need no unsupported release. Sequencers and gateways ran without the optimizing compiler | 67 passed. `ready-before-caught-up` ended at its start with an uncaught timeout, probably of its own `/readyz` probe, and passed once that was caught. `redline-crashes-sequencers` has no result: one of its preparing edits got 503 at a load of 110, and a second run got past those but was stopped at a deadline |
+
+Product code changed after d439a32a. 8019e112, which adds [a fix of the detector](bugs/overridden-change-before-window.md), passed a run of 2,360 entries whose only fault was the final kill of every node.
+No run covers the later changes, such as 5a68e759 and 26b4ff71 in `log`. The list of what was not checked is otherwise as above, except for revocations under faults.
