@@ -102,6 +102,7 @@ public final class ConflictDetector {
             trimWindow(oldestSeq);
             extendWindow(log, oldestSeq);
             for (LoggedEdit edit : batch) {
+                resolvePendingScreens(log, edit);
                 resolveConcurrentSources(log, edit);
                 resolvePartialEdits(log, edit);
                 if (hasDisputes() && ActionReader.getDeclaration(edit).isOpaque()) {
@@ -165,6 +166,17 @@ public final class ConflictDetector {
         return oldestSeq;
     }
 
+    /** Replays the screens of the pending edits on the screen of {@code edit}. Those of their own pending edits cause no further replay. */
+    private void resolvePendingScreens(EditLog log, LoggedEdit edit) {
+        Declaration declaration = edit.declaration();
+        if (declaration != null) {
+            long requiredSeq = checker.missingScreens.findRequiredSeq(edit, declaration.screenSeq());
+            if (requiredSeq >= Math.max(1, edit.seq() - maxReplayCount)) {
+                extendWindow(log, requiredSeq);
+            }
+        }
+    }
+
     /** Text that an entry since the versions of {@code edit} has restored may be text that {@code edit} touches. */
     private void resolveConcurrentSources(EditLog log, LoggedEdit edit) {
         if (checker.unresolvedSeqs.isEmpty()) {
@@ -188,14 +200,15 @@ public final class ConflictDetector {
 
     /**
      * Replays the versions that the {@link PartialEdits} since those of {@code edit} need. Partial entries among the replayed ones are
-     * not concurrent with {@code edit}, so one replay causes no other.
+     * not concurrent with {@code edit}, so there are at most two replays: the first can reveal the screens of their pending edits.
      */
     private void resolvePartialEdits(EditLog log, LoggedEdit edit) {
-        if (checker.partialEdits.hasEditAfter(0)) {
+        while (checker.partialEdits.hasEditAfter(0)) {
             long requiredSeq = checker.partialEdits.findRequiredSeq(findOldestSeq(edit));
-            if (requiredSeq >= getMinIndirectSeq(edit)) {
-                extendWindow(log, requiredSeq);
+            if (requiredSeq >= checker.window.baseSeq || requiredSeq < getMinIndirectSeq(edit)) {
+                return;
             }
+            extendWindow(log, requiredSeq);
         }
     }
 

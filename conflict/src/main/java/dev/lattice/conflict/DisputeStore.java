@@ -184,15 +184,22 @@ final class DisputeStore {
             // The window has every screen.
             return null;
         }
+        // One hunk can cause several conflicts with equal text. An open one keeps its wordings to itself, and ambiguous
+        // ones are not offered.
+        StoredWordings found = null;
         for (Map.Entry<Long, StoredWordings> entry : storedWordings.entrySet()) {
+            long conflictId = entry.getKey();
             stored = entry.getValue();
-            if (stored.length() == passage.end() - passage.start()
-                    && isSameConflict(passage, entry.getKey(), stored)
+            if (appliesTo(conflictId, stored, passage)
+                    && passages.stream().noneMatch(other -> other.id() == conflictId)
                     && isValid(stored, passage)) {
-                return stored;
+                if (found != null && !found.hasEqualContents(stored)) {
+                    return null;
+                }
+                found = found == null ? stored : found;
             }
         }
-        return null;
+        return found;
     }
 
     /** A wording may hold text that was cut from the passage, and must not repeat it once that is pasted. */
@@ -351,14 +358,7 @@ final class DisputeStore {
             List<Wording> offered = listed.get(index).wordings();
             StoredWordings stored = findStoredWordings(passage);
             if (stored == null && !offered.isEmpty()) {
-                stored = StoredWordings.create(
-                        window.getHeadSeq(),
-                        window.content,
-                        passage.start(),
-                        passage.end(),
-                        false,
-                        passage.parties(),
-                        offered);
+                stored = createStoredWordings(passage, offered);
             }
             if (stored != null) {
                 wordings.put(passage.id(), stored);
@@ -367,13 +367,20 @@ final class DisputeStore {
                 passagesWithoutWordings.add(passage);
             }
         }
+        for (Passage passage : passagesWithoutWordings) {
+            if (wordings.entrySet().stream().anyMatch(entry -> appliesTo(entry.getKey(), entry.getValue(), passage))) {
+                // Without this empty list, it would get the wordings of that other conflict once that has ended.
+                wordings.put(passage.id(), createStoredWordings(passage, List.of()));
+            }
+        }
         int maxCount = wordings.size() + MAX_ENDED_CONFLICT_COUNT;
         for (Map<Long, StoredWordings> earlier : List.of(checkpointWordings, storedWordings)) {
             for (Map.Entry<Long, StoredWordings> entry : earlier.entrySet()) {
                 if (!wordings.containsKey(entry.getKey())
                         && !withheldWordings.contains(entry.getValue())
                         && wordings.size() < maxCount
-                        && !appliesToAny(entry.getKey(), entry.getValue(), passagesWithoutWordings)
+                        && passagesWithoutWordings.stream()
+                                .noneMatch(passage -> appliesTo(entry.getKey(), entry.getValue(), passage))
                         && (byteCount += countBytes(entry.getValue())) <= MAX_WORDING_BYTES) {
                     wordings.put(entry.getKey(), entry.getValue());
                 }
@@ -383,11 +390,22 @@ final class DisputeStore {
         return wordings;
     }
 
-    /** Returns whether a window without screens would offer {@code stored} for one of {@code candidates}. */
-    private boolean appliesToAny(long conflictId, StoredWordings stored, List<Passage> candidates) {
-        return candidates.stream()
-                .anyMatch(passage -> stored.matchesPassage(window.content, passage.start(), passage.end())
-                        && (passage.id() == conflictId || isSameConflict(passage, conflictId, stored)));
+    private StoredWordings createStoredWordings(Passage passage, List<Wording> wordings) {
+        return StoredWordings.create(
+                window.getHeadSeq(),
+                window.content,
+                passage.start(),
+                passage.end(),
+                false,
+                passage.parties(),
+                wordings);
+    }
+
+    /** Returns whether a window without screens could offer {@code stored} for {@code passage}. */
+    private boolean appliesTo(long conflictId, StoredWordings stored, Passage passage) {
+        return stored.length() == passage.end() - passage.start()
+                && (passage.id() == conflictId || isSameConflict(passage, conflictId, stored))
+                && stored.matchesPassage(window.content, passage.start(), passage.end());
     }
 
     private static long countBytes(StoredWordings stored) {

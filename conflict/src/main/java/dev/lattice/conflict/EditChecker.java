@@ -36,6 +36,7 @@ final class EditChecker {
     final UndeclaredMoves moves;
     final ChosenText chosenText;
     final PartialEdits partialEdits;
+    final MissingScreens missingScreens;
 
     /** For each entry with a source that is older than the window, the oldest such version. */
     final NavigableMap<Long, Long> unresolvedSeqs = new TreeMap<>();
@@ -70,6 +71,7 @@ final class EditChecker {
         chosenText = new ChosenText(window, disputes, links);
         distantEdits = new DistantEdits(window, touches);
         partialEdits = new PartialEdits(window.baseSeq);
+        missingScreens = new MissingScreens(window);
     }
 
     long estimateHeapBytes() {
@@ -110,6 +112,8 @@ final class EditChecker {
             suggestions.readFormatChanges(edit);
         }
         window.finishEdit(edit);
+        long pendingScreenSeq = missingScreens.findRequiredSeq(logged, declaration.screenSeq());
+        missingScreens.addEdit(edit, declaration.screenSeq());
         links.addEdit(edit, identities.unloggedSources);
         boolean isLocal = RecentRanges.isLocal(edit.delta, window.content::getText)
                 && identities.repetitions.isEmpty()
@@ -132,6 +136,10 @@ final class EditChecker {
         distantEdits.addEntry(edit, isLocal && isInExtent && (action == null || action.hasScreen()));
         if (action == null) {
             return;
+        }
+        if (mode == Mode.CHECK && pendingScreenSeq < window.baseSeq) {
+            // That screen is beyond the replay limit, so this one may be inexact.
+            action = new DeclaredAction(action.action(), action.screen(), action.hunks(), action.hasScreen(), false);
         }
         derivedCopies.forEach(disputes::inheritDisputes);
         List<Repetition> duplicates = selectDuplicates(identities.repetitions, action, mode);
@@ -156,7 +164,7 @@ final class EditChecker {
             addDeclaredDisputes(action, references, identities);
         }
         int reach = checkAction(action, duplicates, mode);
-        partialEdits.addEdit(logged, declaration);
+        partialEdits.addEdit(logged, declaration, pendingScreenSeq);
         if (mode == Mode.CHECK) {
             disputes.endedFaults.restoreFaults(edit, sources, disputes);
             RestoreClientId.parseClientId(logged.clientId())

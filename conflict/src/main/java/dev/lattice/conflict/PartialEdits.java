@@ -22,11 +22,14 @@ final class PartialEdits {
         this.baseSeq = baseSeq;
     }
 
-    /** Records {@code logged}, which is the head, if it is partial. */
-    void addEdit(LoggedEdit logged, Declaration declaration) {
-        long requiredSeq = declaration.screenSeq() < baseSeq && mayLackChange(logged.delta(), declaration)
-                ? declaration.screenSeq()
-                : baseSeq;
+    /**
+     * Records {@code logged}, which is the head, if it is partial.
+     *
+     * @param pendingScreenSeq the result of {@link MissingScreens#findRequiredSeq}
+     */
+    void addEdit(LoggedEdit logged, Declaration declaration, long pendingScreenSeq) {
+        long screenSeq = Math.min(declaration.screenSeq(), pendingScreenSeq);
+        long requiredSeq = screenSeq < baseSeq && mayLackChange(logged.delta(), declaration) ? screenSeq : baseSeq;
         for (Address address : declaration.references().lostRemovals()) {
             requiredSeq = Math.min(requiredSeq, address.seq());
         }

@@ -2,6 +2,7 @@ package dev.lattice.conflict;
 
 import dev.lattice.conflict.OpenConflict.Wording;
 import dev.lattice.ot.Document;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,6 +31,12 @@ record StoredWordings(
 
     boolean matchesPassage(Document content, int start, int end) {
         return end - start == length && end <= content.getLength() && computeChecksum(content, start, end) == checksum;
+    }
+
+    boolean hasEqualContents(StoredWordings other) {
+        return Arrays.deepEquals(
+                wordings.stream().map(Wording::content).toArray(),
+                other.wordings.stream().map(Wording::content).toArray());
     }
 
     /** Covers the formats of the passage, and the character on each side, with which a wording could merge. */

@@ -6,6 +6,8 @@ import org.junit.jupiter.api.Test;
 
 /** Wordings that a conflict must not offer. */
 class WordingsTest {
+    private static final String EQUAL_CONFLICTS = "shall [not ]days|Two|the [not ]due|End (a='not ' b='') ()";
+
     @Test
     void offersNoWordingFromTheResultOfARepair() {
         var script = new Script("days, of\nwithin a\n", false);
@@ -31,8 +33,43 @@ class WordingsTest {
         String expected = "One|Buyer shall not pay [%s] EUR|Two|End ()".formatted(script.getMergedAmount());
         assertThat(script.formatResult()).isEqualTo(expected);
 
-        owner.detector = ConflictDetector.restore(owner.log, owner.detector.exportCheckpoint());
+        restoreDetector(owner);
 
         assertThat(script.formatResult()).isEqualTo(expected);
+    }
+
+    @Test
+    void offersNoWordingOfAnotherOpenConflictWithEqualText() {
+        Script script = createEqualConflicts();
+
+        restoreDetector(script.owner);
+
+        assertThat(script.formatResult()).isEqualTo(EQUAL_CONFLICTS);
+    }
+
+    @Test
+    void offersNoWordingOfAnEndedConflictWithEqualText() {
+        Script script = createEqualConflicts();
+        restoreDetector(script.owner);
+
+        script.keep(script.a).save();
+
+        assertThat(script.formatResult()).isEqualTo("shall not days|Two|the [not ]due|End ()");
+    }
+
+    /** The same two hunks cause both conflicts. */
+    private static Script createEqualConflicts() {
+        var script = new Script("shall not days\nTwo\nthe a\nEnd\n", true);
+        script.move(script.b, "not ", "the {}a")
+                .replace(script.b, "not {a}", "due")
+                .replace(script.a, "shall not days\n", "")
+                .undo(script.a)
+                .save();
+        assertThat(script.formatResult()).isEqualTo(EQUAL_CONFLICTS);
+        return script;
+    }
+
+    private static void restoreDetector(SimulatedOwner owner) {
+        owner.detector = ConflictDetector.restore(owner.log, owner.detector.exportCheckpoint());
     }
 }
