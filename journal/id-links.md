@@ -70,7 +70,4 @@ With both fixed, 28,000 seeds from there had no wrong wording, and two unmarked 
 
 The other, seed 1500016169, is [fixed](bugs/overridden-change-before-window.md) too. I had first rejected a replay back to the screen of each concurrent entry, because in a busy document each replay would name older screens. That holds only if replayed entries count as concurrent.
 
-**Open.** On ca0961ad, 90,000 new seeds had two failures. Both also fail without that commit, and only in the check with new owners and no replay margin. Neither cause is confirmed.
-
-- 1523001149: a newline that an offline user has deleted, and that another has deleted and brought back, stays unmarked. An earlier pending edit of the offline user names a screen before the new window. The later screens are then derived from its logged form, which is inexact across a deletion.
-- 1525007513: a new owner offers a conflict the wordings of another one with equal text, where its predecessor offered none. The marks are equal.
+On ca0961ad, 90,000 new seeds had two failures, both in the check with new owners. Both are fixed: [1523001149](bugs/pending-edit-before-window.md) and [1525007513](bugs/wording-of-equal-conflict.md).

@@ -285,6 +285,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [pasted-export-loses-line-format](pasted-export-loses-line-format.md) | a pasted HTML export lost the format of its last line |
 | [one-way-cut-degrades-gateway](one-way-cut-degrades-gateway.md) | a zone that received nothing degraded the only working gateway |
 | [overridden-change-before-window](overridden-change-before-window.md) | after an owner change, text returned unmarked without a concurrent format |
+| [pending-edit-before-window](pending-edit-before-window.md) | after an owner change, a reverted deletion stayed unmarked |
 | [probe-backlog-doubles-probation](probe-backlog-doubles-probation.md) | after a partition, a healthy sequencer reported itself degraded for minutes |
 | [probe-leaks-socket](probe-leaks-socket.md) | a coordinator kept a socket for each probe of a silent member |
 | [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
@@ -453,6 +454,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [word-correction-marked](word-correction-marked.md) | two typists at one index get a false mark if one deletes or replaces several keys at once |
 | [word-joined-by-two-deletions](word-joined-by-two-deletions.md) | a word that nobody wrote had no mark |
 | [wording-change-misses-return](wording-change-misses-return.md) | text came back unmarked while its chosen copy was deleted |
+| [wording-of-equal-conflict](wording-of-equal-conflict.md) | a new owner offered a conflict the wordings of another one |
 | [wording-of-repair](wording-of-repair.md) | the current text was offered as the wording of a user who never had it |
 | [wording-omits-split-line](wording-omits-split-line.md) | a wording lacked the second half of a clause that its author had split |
 | [wording-outlives-its-passage](wording-outlives-its-passage.md) | the SDK offered a wording of a passage that had changed |
