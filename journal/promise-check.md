@@ -551,7 +551,7 @@ On an idle cluster, 42 more such cuts had a new leader after 1.7 to 2.3 s. The o
 
 The rolling upgrade from c90fd4fc, with that commit's SDK connected and through `raise-level 5`, kept all 6,742 entries and delayed an edit by at most 1.5 s. Its steady p99 was **201 ms,** at a load of about 120.
 
-One conflict was dismissed 2.3 s after its collision, and left the list. Two of four sequencers had been upgraded, and a third was restarting. The last one of 0.4.0, probably the owner, got SIGTERM 1 s after the dismissal. The next list had the conflict again, under a new ID, and it stayed.
+One conflict was dismissed 2.3 s after its collision, and left the list. Three of four sequencers had been upgraded. The last one of 0.4.0, probably the owner, got SIGTERM 1 s after the dismissal. The next list had the conflict again, under a new ID, and it stayed.
 **The cause is not established.** The new ID names the colliding entry, so the new owner probably checked that entry again, without knowing of the dismissal.
 Four directed attempts, with 38 documents, did not reproduce it: a stopped upgrade, a rollback and a second upgrade, an old owner with new followers, and the same beside late edits.
 
