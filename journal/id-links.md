@@ -71,3 +71,8 @@ With both fixed, 28,000 seeds from there had no wrong wording, and two unmarked 
 The other, seed 1500016169, is [fixed](bugs/overridden-change-before-window.md) too. I had first rejected a replay back to the screen of each concurrent entry, because in a busy document each replay would name older screens. That holds only if replayed entries count as concurrent.
 
 On ca0961ad, 90,000 new seeds had two failures, both in the check with new owners. Both are fixed: [1523001149](bugs/pending-edit-before-window.md) and [1525007513](bugs/wording-of-equal-conflict.md).
+
+**Open.** With those fixes, the first 156,000 new seeds had two failures. Both also fail on ca0961ad, and need no owner change. Neither cause is confirmed.
+
+- 1531009068: a user types a letter before the end of a word, in which another user has just deleted two characters and brought one back. The new word stays unmarked.
+- 1532012101: a user joins two lines, after two users have cut and pasted the start of the second, with an undo, a redo and a repair. The joined word stays unmarked.
