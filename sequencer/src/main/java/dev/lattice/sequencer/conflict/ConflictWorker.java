@@ -205,6 +205,7 @@ final class ConflictWorker implements DocumentLog.Listener {
                         .filter(Objects::nonNull)
                         .toList(),
                 storesState,
+                workers.hasMemoryPressure(),
                 workers.clusterLevel.getLevel());
         if (checker != null && canSkipEntries(round.seq())) {
             checker = null;
