@@ -37,9 +37,6 @@ public final class ConflictDetector {
 
     private static final int BATCH_SIZE = 4096;
 
-    /** Under memory pressure, a window is replaced once it has doubled and has grown by this much. */
-    private static final long MIN_GROWTH_BYTES = 256 << 10;
-
     /** An edit of {@code user} that deletes a second copy. */
     public record Repair(String user, Delta delta) {}
 
@@ -53,10 +50,6 @@ public final class ConflictDetector {
     private long minEntryCount;
     /** Only a test changes this. */
     long maxGrowthBytes = 64 << 20;
-
-    private boolean hasMemoryPressure;
-    /** Whether {@link #nextChecker} has started under memory pressure, and so keeps no entries for later undeclared moves. */
-    private boolean isNextWindowMinimal;
 
     private DisputeStore store;
 
@@ -100,14 +93,6 @@ public final class ConflictDetector {
         return checker.window.getHeadSeq();
     }
 
-    /**
-     * While {@code hasMemoryPressure}, the window keeps about twice the entries that recent edits name, instead of growing by up to 64
-     * MiB. See journal/sequencer-live-heap.md.
-     */
-    public void setMemoryPressure(boolean hasMemoryPressure) {
-        this.hasMemoryPressure = hasMemoryPressure;
-    }
-
     /** Checks the entries through {@code lastSeq}. It replays earlier ones, within a limit, if a declaration names their versions. */
     public void advanceTo(EditLog log, long lastSeq) {
         while (getSeq() < lastSeq) {
@@ -141,13 +126,9 @@ public final class ConflictDetector {
      * @param oldestSeq the oldest version that the next batch names
      */
     private void trimWindow(long oldestSeq) {
-        long growthBytes = hasMemoryPressure
-                ? Math.min(maxGrowthBytes, Math.max(MIN_GROWTH_BYTES, replayedHeapBytes))
-                : maxGrowthBytes;
-        if (nextChecker == null && checker.estimateHeapBytes() > replayedHeapBytes + growthBytes) {
+        if (nextChecker == null && checker.estimateHeapBytes() > replayedHeapBytes + maxGrowthBytes) {
             nextChecker = new EditChecker(new Window(getSeq(), checker.window.content.createSnapshot(), work));
             minEntryCount = 0;
-            isNextWindowMinimal = hasMemoryPressure;
         }
         if (nextChecker == null) {
             return;
@@ -242,7 +223,7 @@ public final class ConflictDetector {
     private void resolveUndeclaredMoves(EditLog log, LoggedEdit edit) {
         long minSeq = edit.seq() - Math.min(maxReplayCount, MAX_INDIRECT_REPLAY_COUNT);
         if (edit.delta().getInsertedLength() >= UndeclaredMoves.MIN_LENGTH) {
-            minEntryCount = isNextWindowMinimal ? minEntryCount : MAX_INDIRECT_REPLAY_COUNT;
+            minEntryCount = MAX_INDIRECT_REPLAY_COUNT;
             extendWindow(log, store.findOldestDeletionSeq(edit, minSeq));
             extendWindow(log, Math.max(minSeq, checker.moves.findOldestAdjacentDisputeSeq(edit.delta())));
         }

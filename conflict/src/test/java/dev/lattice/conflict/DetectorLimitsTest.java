@@ -154,44 +154,6 @@ class DetectorLimitsTest {
     }
 
     @Test
-    void keepsAShortWindowUnderMemoryPressureWithoutAReplayOrADifferentMark() {
-        MemoryLog log = Room.createLog(4, 3000, 400, 3);
-        ConflictDetector trimmed = ConflictDetector.create(log, 1);
-        trimmed.setMemoryPressure(true);
-        ConflictDetector whole = ConflictDetector.create(log, 1);
-        for (long seq = 21; seq <= log.getHeadSeq(); seq += 20) {
-            whole.advanceTo(log, seq);
-            log.visitedCount = 0;
-
-            trimmed.advanceTo(log, seq);
-
-            assertThat(log.visitedCount).as("seq=%d", seq).isEqualTo(20);
-            assertThat(trimmed.estimateHeapBytes()).as("seq=%d", seq).isLessThan(3 << 20);
-            assertThat(listMarks(trimmed)).isEqualTo(listMarks(whole));
-        }
-
-        assertThat(whole.listConflicts()).isNotEmpty();
-        assertThat(whole.estimateHeapBytes()).isGreaterThan(9 << 20);
-    }
-
-    @Test
-    void keepsNoEntriesForUndeclaredPastesUnderMemoryPressure() {
-        var log = new MemoryLog("Pay 250 now\n" + "word ".repeat(100) + "\n");
-        ConflictDetector detector = ConflictDetector.create(log, 1);
-        detector.setMemoryPressure(true);
-        detector.addMark(log, new Conflict(7, 1, 4, 7, List.of("alice"), List.of()), Set.of());
-        for (int count = 0; count < 3000; count++) {
-            long seq = log.getHeadSeq();
-            log.appendEdit("alice", Delta.insertAt(212, "text "), null);
-            log.appendEdit("bob", Delta.insertAt(112, "x"), Declaration.createPlain(seq + 1, seq, null));
-            detector.advanceTo(log, log.getHeadSeq());
-            assertThat(detector.estimateHeapBytes()).as("seq=%d", seq).isLessThan(1 << 20);
-        }
-
-        assertThat(log.visitedCount).isEqualTo(6000);
-    }
-
-    @Test
     void joinsTheNearestConflictsBeyondTheLimitAndRestoresThemWithoutAReplay() {
         int markCount = 3000;
         var log = new MemoryLog("due and ".repeat(markCount) + "\n");
@@ -211,14 +173,6 @@ class DetectorLimitsTest {
                 .doesNotContain("due");
         assertThat(ScheduleTest.describeConflicts(restored)).isEqualTo(ScheduleTest.describeConflicts(detector));
         assertThat(log.visitedCount).isZero();
-    }
-
-    /** Omits the wordings, which come from a checkpoint once the window lacks their screens. */
-    private static List<Conflict> listMarks(ConflictDetector detector) {
-        return detector.listConflicts().stream()
-                .map(conflict -> new Conflict(
-                        conflict.id(), conflict.seq(), conflict.start(), conflict.end(), conflict.users(), List.of()))
-                .toList();
     }
 
     private static long countWorkOfLateDeletion(int keyCount) {

@@ -250,29 +250,6 @@ class ConflictTest {
     }
 
     @Test
-    void keepsTheDetectorOfADocumentWhoseEntriesExceedTheHeapBudget() {
-        var fixture = new ConflictFixture(
-                1,
-                Channel.DECLARED_STREAM,
-                "Pay 250 now" + " word".repeat(200),
-                SequencerSettings.DEFAULT.withCacheBytes(8 << 20));
-        fixture.replaceText("alice", 1, "250", "300");
-        fixture.replaceText("bob", 1, "250", "500");
-        for (int count = 0; count < 3000; count++) {
-            fixture.saveEdit("alice", fixture.getSeq(), Delta.insertAt(500, " "), References.NONE);
-        }
-        fixture.getOnlyConflict();
-        fixture.node.runForMillis(3000);
-        long snapshotReadCount = fixture.node.getMetric("snapshot.reads");
-        long storedEntryCount = fixture.node.getMetric("storage.entries.read");
-
-        fixture.getOnlyConflict();
-
-        assertThat(fixture.node.getMetric("snapshot.reads")).isEqualTo(snapshotReadCount);
-        assertThat(fixture.node.getMetric("storage.entries.read")).isEqualTo(storedEntryCount);
-    }
-
-    @Test
     void checksNoTypistBetweenTheChangesOfAComposedEdit() {
         var fixture = new ConflictFixture("word ".repeat(400));
         Delta composed =

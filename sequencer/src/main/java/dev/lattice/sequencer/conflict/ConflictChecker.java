@@ -27,7 +27,6 @@ public final class ConflictChecker {
      * @param versions those that are in memory, in ascending order
      * @param lastEdits consecutive entries through {@code seq} that are in memory
      * @param storesState whether to create the records that update the log
-     * @param hasMemoryPressure see {@link ConflictDetector#setMemoryPressure}
      */
     record Round(
             long seq,
@@ -37,7 +36,6 @@ public final class ConflictChecker {
             List<LogRecord.Edit> lastEdits,
             List<MarkEdit> edits,
             boolean storesState,
-            boolean hasMemoryPressure,
             int featureLevel) {}
 
     /**
@@ -105,15 +103,7 @@ public final class ConflictChecker {
     public static List<OpenConflict> readConflicts(String documentId, DocumentReader reader) {
         DocumentHead head = reader.readHead();
         var round = new Round(
-                head.seq(),
-                head.conflicts(),
-                head.seq(),
-                List.of(),
-                List.of(),
-                List.of(),
-                false,
-                false,
-                FeatureLevel.HIGHEST);
+                head.seq(), head.conflicts(), head.seq(), List.of(), List.of(), List.of(), false, FeatureLevel.HIGHEST);
         var checker = new ConflictChecker(documentId, reader, round);
         Result result;
         do {
@@ -163,7 +153,6 @@ public final class ConflictChecker {
     @Nullable
     Result checkBatch(DocumentReader reader, Round round, EditBatch batch) {
         versions.setRecentVersions(round.versions());
-        detector.setMemoryPressure(round.hasMemoryPressure());
         EditLog log = new StoredEditLog(reader, versions, batch.edits);
         while (!unaddedMarks.isEmpty() && unaddedMarks.element().conflict().seq() <= batch.getLastSeq()) {
             StoredMark mark = unaddedMarks.remove();

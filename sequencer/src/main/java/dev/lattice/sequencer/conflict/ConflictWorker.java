@@ -205,7 +205,6 @@ final class ConflictWorker implements DocumentLog.Listener {
                         .filter(Objects::nonNull)
                         .toList(),
                 storesState,
-                workers.hasMemoryPressure(),
                 workers.clusterLevel.getLevel());
         if (checker != null && canSkipEntries(round.seq())) {
             checker = null;

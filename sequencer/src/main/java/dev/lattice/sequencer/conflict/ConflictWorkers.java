@@ -73,11 +73,6 @@ public final class ConflictWorkers {
         heapBytes += byteCount;
     }
 
-    /** Returns whether detectors must shorten their windows. Half of the budget remains for the windows that replace them. */
-    boolean hasMemoryPressure() {
-        return heapBytes > maxHeapBytes / 2;
-    }
-
     /** Returns whether idle workers must stop at once. */
     boolean isOverBudget() {
         return heapBytes > maxHeapBytes;
