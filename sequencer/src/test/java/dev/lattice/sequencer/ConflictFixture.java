@@ -61,8 +61,12 @@ final class ConflictFixture {
     }
 
     ConflictFixture(long seed, Channel channel, String text) {
+        this(seed, channel, text, SequencerSettings.DEFAULT);
+    }
+
+    ConflictFixture(long seed, Channel channel, String text, SequencerSettings settings) {
         this.channel = channel;
-        node = new SequencerFixture(seed, SequencerSettings.DEFAULT);
+        node = new SequencerFixture(seed, settings);
         gateway = node.gateway;
         log = node.log;
         node.clusterLevel.raiseTo(channel.featureLevel);
