@@ -61,12 +61,8 @@ final class ConflictFixture {
     }
 
     ConflictFixture(long seed, Channel channel, String text) {
-        this(seed, channel, text, SequencerSettings.DEFAULT);
-    }
-
-    ConflictFixture(long seed, Channel channel, String text, SequencerSettings settings) {
         this.channel = channel;
-        node = new SequencerFixture(seed, settings);
+        node = new SequencerFixture(seed, SequencerSettings.DEFAULT);
         gateway = node.gateway;
         log = node.log;
         node.clusterLevel.raiseTo(channel.featureLevel);

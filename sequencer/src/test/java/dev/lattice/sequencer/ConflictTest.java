@@ -249,35 +249,6 @@ class ConflictTest {
                         || (channel.featureLevel == 4 && record instanceof LogRecord.VersionName));
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"DECLARED_STREAM", "UNDECLARED_STREAM", "STREAM_AT_LEVEL_4"})
-    void reloadsABusyDetectorFarAboveTheHeapBudgetAndKeepsItsMarks(Channel channel) {
-        ConflictFixture unlimited = createBusyDocument(channel, SequencerSettings.DEFAULT);
-        ConflictFixture limited = createBusyDocument(channel, SequencerSettings.DEFAULT.withCacheBytes(1 << 20));
-
-        assertThat(limited.node.getMetric("storage.entries.read"))
-                .isGreaterThan(unlimited.node.getMetric("storage.entries.read"));
-        assertThat(limited.listConflicts("")).hasSize(20);
-        assertThat(limited.readMarkedText()).isEqualTo(unlimited.readMarkedText());
-    }
-
-    /** Has 20 conflicts among 2,000 keystrokes, and no pause in which an idle worker could stop. */
-    private static ConflictFixture createBusyDocument(Channel channel, SequencerSettings settings) {
-        var fixture = new ConflictFixture(1, channel, "Pay 250 now, or else later. ".repeat(20), settings);
-        int endIndex = fixture.readText(0).length();
-        for (int conflictCount = 0; conflictCount < 20; conflictCount++) {
-            long baseSeq = fixture.getSeq();
-            fixture.replaceText("alice", baseSeq, "250", "300");
-            fixture.replaceText("bob", baseSeq, "250", "500");
-            endIndex += 3;
-            for (int keyCount = 0; keyCount < 100; keyCount++) {
-                fixture.saveEdit("alice", fixture.getSeq(), Delta.insertAt(endIndex, " "), References.NONE);
-                fixture.node.runForMillis(10);
-            }
-        }
-        return fixture;
-    }
-
     @Test
     void checksNoTypistBetweenTheChangesOfAComposedEdit() {
         var fixture = new ConflictFixture("word ".repeat(400));

@@ -182,15 +182,6 @@ final class ConflictWorker implements DocumentLog.Listener {
         isRunning = true;
         runningQueries = waitingQueries;
         waitingQueries = new ArrayList<>();
-        Result result = lastResult;
-        if (result != null
-                && result.isStored()
-                && !document.areEditsHeld()
-                && workers.mustDiscardDetector(result.heapBytes())) {
-            // The next checker continues from the stored state, as that of a new owner does.
-            checker = null;
-            setResult(null);
-        }
         if (checker == null || document.areEditsHeld()) {
             // The last records of an earlier checker may be uncommitted, and a held round must reach the last entry.
             document.awaitCommit(this::runRound, this::handleFailure);

@@ -16,9 +16,6 @@ import java.util.Map;
 public final class ConflictWorkers {
     private static final int CACHE_SHARE_DIVISOR = 4;
 
-    /** A reload costs replays, so busy detectors may exceed the budget by this factor. See journal/sequencer-live-heap.md. */
-    private static final int MAX_BUDGET_FACTOR = 3;
-
     final EventLoop loop;
     final ClusterLevel clusterLevel;
     final ActiveDocuments activeDocuments;
@@ -79,11 +76,6 @@ public final class ConflictWorkers {
     /** Returns whether idle workers must stop at once. */
     boolean isOverBudget() {
         return heapBytes > maxHeapBytes;
-    }
-
-    /** Returns whether a detector of {@code detectorBytes} must be discarded although its document is being edited. */
-    boolean mustDiscardDetector(long detectorBytes) {
-        return heapBytes > MAX_BUDGET_FACTOR * maxHeapBytes && detectorBytes * workers.size() >= heapBytes;
     }
 
     void removeWorker(DocumentLog document) {
