@@ -117,7 +117,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [comments](comments.md) | Ranges by replay instead of attributes, and private threads that leave no trace |
 | [distant-edits](distant-edits.md) | Checking only the edits that are near another, from memory |
 | [detector-cost](detector-cost.md) | The CPU and garbage of the detector in a busy room, replacing a window without a replay, and the causes of false marks |
-| [sequencer-live-heap](sequencer-live-heap.md) | Why conflict windows filled the heap at the peak, what replays them, and the limit of last resort |
+| [sequencer-live-heap](sequencer-live-heap.md) | Why conflict windows filled the heap at the peak, what replays them, and three limits that were rejected |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
 | [declared-sources](declared-sources.md) | What the editor and the Java client declare, and how redlines use it |
 | [editor-stale-state](editor-stale-state.md) | Stale view state, and edits that the user did not make |

@@ -28,7 +28,7 @@ A and B apply above half of the budget. Their heap limit was 800 MiB. The figure
 
 Neither bounds the heap, because the fourth cause extends the windows again, and both runs were still growing. A is the commit "Shorten conflict windows once they take half of their heap budget", which the next one removes. B adds one assignment to it.
 
-**Chosen: a last resort.** Above three times the budget, a worker whose detector is at least as large as the mean discards it once its state is committed, and loads the checkpoint as a new owner does. Below that, nothing changes. These two runs were simultaneous, with a heap limit of 320 MiB, so that the threshold was 90 MiB.
+**C: a last resort.** Above three times the budget, a worker whose detector is at least as large as the mean discards it once its state is committed, and loads the checkpoint as a new owner does. Below that, nothing changes. These two runs were simultaneous, with a heap limit of 320 MiB, so that the threshold was 90 MiB.
 
 | Seconds of typing, about | 45 | 70 | 95 | 120 | 150 | 175 | 200 |
 |---|---|---|---|---|---|---|---|
@@ -37,13 +37,16 @@ Neither bounds the heap, because the fourth cause extends the windows again, and
 | Thousands of entries read before, on all nodes | 17 | 77 | 259 | 469 | 743 | 1,135 | 1,602 |
 | After | 19 | 83 | 270 | 547 | 830 | 1,232 | 2,070 |
 
-The drop to 135 MB has the size of the hot room's own replacement at 64 MiB. No node exceeded 129 MB with the limit.
+The drop to 135 MB is probably the hot room's own replacement at 64 MiB. No node exceeded 129 MB with the limit.
 
 **Costs.** It adds reads: 9% until 175 s, and 29% until the end. A reload can also change the wordings that a conflict offers, as an owner change does, since they then come from the checkpoint.
-With a discard before every round that allows one, the sequencer's 249 other conflict tests passed.
+With a discard before every round that allows one, the sequencer's 249 other conflict tests passed, but **simulator seed 409 failed**: one mark was `[1608, 1897)`, where a single detector finds `[1464, 1897)`.
+The other seeds of `SeedSearchTest` passed. I did not find the cause. C is the commit "Reload the largest conflict detectors far above their heap budget", which a later one removes. To reproduce the failure, apply it, let `mustDiscardDetector` return true, and run `scripts/simulate.sh --seed 409`.
+
+**Chosen: no change,** because a shorter mark is a wrong answer, and the end of a process is not.
 
 ## Open
 
-- **The replays remain,** and so does their CPU. A checkpoint that summarized each user's recent cuts could avoid most of them, but changes a stored format and a rule of the detector.
-- A discarded detector's successor is counted only when its round ends, so the limit is not strict.
-- The limit was not measured on real machines, nor for longer than 205 s.
+- **A node's conflict windows have no common limit,** so many busy rooms can exhaust its heap. C bounded it in one run of 205 s, and needs the cause of seed 409 first.
+- **That cause may be in the released code.** C uses the load that follows an owner change or an idle worker's end, so those may shorten a mark too. That was not shown.
+- **The replays remain,** also with C. A checkpoint that summarized each user's recent cuts might avoid most of them, but changes a stored format and a rule of the detector.
