@@ -458,3 +458,22 @@ A model reader that wrote none of them. No fault test's limit, timing or seed ha
 - **The abstention** delays an election by at most 5 s, and uses only the existing report request. It was not run beside an earlier release.
 - No lost edit or wrong answer was found by reading eviction, placement, `DocumentStream`, the conflict detector and the SDK.
 - With four JVMs on two cores, `TermEndTest` and `ElectionAbstentionTest` passed 32 of 32 runs, and `SocketDelayTest` and `SiteRelayTest` 24 of 24.
+
+## Second reading of the changes from `bd1f56a2` to `aee94abc`
+
+A model reader that wrote none of them. No fault test's limit, workload or seed has changed. Both simulator seeds fail on `7875fd29`, and pass there with only the two new harness files.
+
+| File | Change | Verdict |
+|---|---|---|
+| `SequencerHost` | One rollback exit is permitted after a start from a disk snapshot | The old harness was wrong: in seed 151007903, a resumed witness had seen writes that the disk lacked. The data checks are unchanged. **Slightly weaker:** the permission stays if the start has already noticed the rollback, so one false exit would pass. None of 165 such schedules used it |
+| `SimulatedNetwork` | A blocked connect sends its SYN again after 1 s | The old harness was wrong: on Linux, a connect after a dropped SYN took 1.005 s, within the product's timeout of 1.5 s. The bound of 3 s is unchanged |
+| `AdminDecisionsTest`, `ModelCluster`, `ShardRecoveryPlannerTest`, `WordingsTest` | A new argument, and setup methods | The same assertions |
+| New tests | | They use a simulated clock or none, so machine speed cannot fail them |
+
+### Product changes
+
+- **`pendingShards`.** The JSON codecs of `c90fd4fc` and `8caffda7` decoded a status with it, and the new one decoded theirs. No mixed cluster was run. By reading, a shard is skipped only while a lease is renewed, and a takeover that cannot finish times out. The command's output does not say to repeat it. A follower that has a commit of the epoch still omits its log under a lease, which matters only if that owner runs but publishes no status.
+- **Readiness.** A follower that alone judges its owner degraded now has the conditions of any other follower. One that is catching up without a peer's vote, or lacks the lease or a quorum, stays unready.
+- **`PartialEdits`, `MissingScreens` and stored wordings.** No wrong answer was found by reading. Each pass of the loop in `resolvePartialEdits` lowers the window's base, so it ends.
+- **The [reload of large detectors](sequencer-live-heap.md)** is removed, and leaves no product change. **Its failure of seed 409 did not reproduce** with the recipe there: that seed passed with and without `35443466`, as did `SeedSearchTest`'s fixed seeds and 1,500 new ones. That does not explain the failure.
+- With `35443466`, 5,500 new simulator seeds and 4,000 new seeds of `ScheduleTest` passed.
