@@ -564,4 +564,8 @@ Four directed attempts, with 38 documents, did not reproduce it: a stopped upgra
 | 69 of the 109 reproductions, among them all about coordinators and conflicts that need no unsupported release. Sequencers and gateways ran without the optimizing compiler | 67 passed. `ready-before-caught-up` ended at its start with an uncaught timeout, probably of its own `/readyz` probe, and passed once that was caught. `redline-crashes-sequencers` has no result: one of its preparing edits got 503 at a load of 110, and a second run got past those but was stopped at a deadline |
 
 Product code changed after d439a32a. 8019e112, which adds [a fix of the detector](bugs/overridden-change-before-window.md), passed a run of 2,360 entries whose only fault was the final kill of every node.
-No run covers the later changes, such as 5a68e759 and 26b4ff71 in `log`. The list of what was not checked is otherwise as above, except for revocations under faults.
+The list of what was not checked is otherwise as above, except for revocations under faults.
+
+A third model that wrote none of the product ran the same checker once on the final code, **aee94abc**: seed 9101 had **no violation** in 13,173 entries and 10,009 requests, under 56 overlapping kills, pauses and restarts of sequencers and sites, with 13 old and 9 empty disks.
+That run had no cuts and no `force-recover`, so it does not cover 5a68e759, and its faults overlapped, so it judged no time limit.
+That model also confirmed the correction for 9004: the rejected edit is not in the log, and the manual of 0.4.0 promises `client_closed` for a repeated invalid edit, although the manual at aee94abc only implies it.
