@@ -72,7 +72,8 @@ The other, seed 1500016169, is [fixed](bugs/overridden-change-before-window.md) 
 
 On ca0961ad, 90,000 new seeds had two failures, both in the check with new owners. Both are fixed: [1523001149](bugs/pending-edit-before-window.md) and [1525007513](bugs/wording-of-equal-conflict.md).
 
-**Open.** With those fixes, the first 156,000 new seeds had two failures. Both also fail on ca0961ad, and need no owner change. Neither cause is confirmed.
+**Open.** With those fixes, 252,000 new seeds had three failures. All also fail on ca0961ad, and need no owner change. No cause is confirmed. On the same detector, 201,600 new SDK schedules from 1600000001 had no miss; 54,342 of them had a failover.
 
 - 1531009068: a user types a letter before the end of a word, in which another user has just deleted two characters and brought one back. The new word stays unmarked.
 - 1532012101: a user joins two lines, after two users have cut and pasted the start of the second, with an undo, a redo and a repair. The joined word stays unmarked.
+- 1532036859: an edit with two changes, beside another user's deletion and typing, leaves an unmarked merged word.

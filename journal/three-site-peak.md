@@ -85,7 +85,23 @@ The questions, which one machine cannot answer for lack of disk, cores and a pac
 The first needs only the coordinators, the sequencers, an archiver, the archive's storage and two machines that import. Gateways and load machines are added for the others.
 
 The layout was that of the second cluster, with SeaweedFS 4.18 on ten machines as the archive and 44 load machines. Between runs I replaced one sequencer, one gateway and 13 load machines for stolen CPU, after leaving out 12 at the start. The noise moved: in each run, some load machine still lost 33 to 57% of its CPU.
-[Performance](../docs/performance.md#three-sites) has the figures, and `bench/results/cluster/0.5.0-*` the reports. Four earlier steady runs [compared collectors](jvm-settings.md#zgc-at-the-three-site-peak); one of them was invalid.
+The builds were `28e46b49` with G1 for the first steady run and the lost site, `c0c316fb` for the restore, and otherwise `cae4cb14`. All these runs were valid, and `bench/results/cluster/0.5.0-*` has their reports. Four earlier steady runs [compared collectors](jvm-settings.md#zgc-at-the-three-site-peak); one of them was invalid.
+
+| Figure | Target | Measured | State |
+|---|---|---|---|
+| p99 with the first seconds | 200 | 397, 371, 333; p50 168, 158, 169 | **Missed** |
+| The same for a [bare relay](../docs/contributors/benchmarks.md#the-floor) on those machines | | 209; p50 133 | |
+| Cold open of 350,000 characters, p99 | 150 and 4 round trips | 1,060, 978, 937 | **Missed** |
+| A site is cut off for 12 minutes: longest pause of a typist; of a reader | 4 s; 8 s | Under 8.7 s at the cut; 16.4 s and 13.8 s ten minutes later | **Missed** |
+| p99 of that run; the worst second of the return | 200 | 2,785; 6,390 | **Missed** |
+| p99 beside 2,000 agents, on these 150 cores | 200, on 211 cores | 1,249 | **Missed** |
+| Longest pause: a sequencer is killed; paused; cut off | 0.5 s; 2 s; 2 s | 2.2 s; 5.0 s; 3.2 s, and 12.3 s just after its return | **Missed** |
+| A gateway is cut off: a typist's pause; a reader's | 3 s; 7 s | 3.2 s; 6.6 s | **Missed;** met |
+| Worst second of a rolling restart, which covered 14 of 49 nodes | 200 | 4,792 | **Missed** |
+| Typing lost with all sites | 10 s | 0.3 s under light load. At the peak, the archive was at most 4.4 s behind | Met |
+| Restore of 2 million contracts, from an empty cluster's start | 20 minutes | 9 minutes 17 s | Met |
+
+In the first two steady runs, the servers used 29.5 and 27.2 cores, or 56% and 52% of their machines with the tunnels. The gateways moved 27 and 20 packets per keystroke, and 66 and 73 MB/s crossed between the sites.
 
 ### Import and restore
 
@@ -126,3 +142,30 @@ The questions need the whole peak's load on each sequencer, with its real links,
 3. What are the release's own figures, now that the eviction rules and the conflict detector have changed?
 
 The smallest cluster that answers them is the third one's layout. Gateways and load machines are added only after the import.
+
+All runs used `d439a32a`; [performance](../docs/performance.md#three-sites) has their figures, and the reports in `bench/results/cluster` end in the seeds 510111 to 510115. The import of 2 million contracts took 19 minutes.
+I replaced two coordinators, three sequencers and three gateways for stolen CPU, and left out 8 of 52 load machines, and 4 more after the first run. The median machine still lost 6 to 14% of its CPU, and the worst 61%. The floor was 252 ms, against 209 on the third cluster.
+**All three steady runs were invalid for generator lag, and slower than the third cluster's.** These runs cannot separate the hosts from the code. Mean commits took 51, 33 and 55 ms.
+
+### Single faults keep promise 4
+
+In one valid run, no edit waited over 3.8 s for a sequencer's fault, and none over 1.7 s in the 30 s after a partition healed, where the third cluster had 12.3 s. A kill paused edits for 0.84 s instead of 2.2.
+
+### The lost site does not, and I had the cause wrong
+
+| Seconds after the cut | Hot rooms' p99 in the median second, ms | Longest wait, s | One sequencer's live heap, GB | Its reads from storage, entries/s |
+|---|---|---|---|---|
+| Before | 353 | 2.0 | 0.7 | 1,000 |
+| 0 to 20 | 8,602 | **19.3** | 1.1 | 23,000 |
+| 20 to 420 | 920 to 1,390 | 4.9 | 1.6 to 5.5 | 3,500 to 72,000 |
+| 420 to 720 | 1,167 | **51.1** | 5.1 to 7.4 of 8.4 | 47,000 to 86,000 |
+| After the return | 4,997 | **36.0** | About 6 | Up to 120,000 |
+
+The run was invalid for generator lag, and one gateway machine was lost at or after its end. The waits are worse than the third cluster's 8.7 and 16.4 s. Nothing acknowledged was lost.
+
+- At the cut, one survivor was still evicted, at second 13; three minutes later its host withheld 30% of its CPU. I did not establish that this caused the 19.3 s.
+- No sequencer was evicted from then until second 456, so the new rule held while the nodes were merely busy.
+- **The evictions were a symptom.** The [conflict detectors' windows](sequencer-live-heap.md) grow with every entry until the heap is full. Collection took 1.1 cores, and paused the process for 10 to 17% of the time. Evictions in turn came back as the heap neared its limit.
+- The replays behind that growth come from pastes beside marks by the benchmark's Java clients, which declare no sources. This release also lets such a paste end fewer marks, which may have added to them; that was not measured. A run with SDK clients might not show it at all.
+
+I therefore dropped question 2: a larger initial heap would spare the first minutes' marking, but not the limit. **No run of this peak on all three sites has typed for longer than 165 s,** so a healthy cluster may reach the same limit later. The next steps are a bound on the sum of the windows, and a rule for undeclared pastes that needs no replay.
