@@ -142,3 +142,45 @@ A sequencer's `--flush-interval 30ms` halved the messages to clients in a smalle
 These have no figure on the final build: the whole peak, a lost site for 12 minutes, `agents`, a lost zone under load, stalling machines, a rolling upgrade at peak, closing calls, a browser's keystroke to paint, redlines, slow readers and the soak.
 The measurements of [0.3.0 and 0.4.0](performance-0.3.0.md), [0.2.0](performance-0.2.0.md) and [0.1.0](performance-0.1.0.md) cover most of them.
 On 0.3.0, a browser in a closing call painted within a p99 of 100 ms in only one run of three, a room of 2,000 typists collapsed on four cores, and a redline of a million edits took 1.5 to 9.8 s against a target of 1.
+
+## One machine, on later builds
+
+The first table is a quarter of the peak. The generators still ran on G1, and reached distant sites through relays.
+
+Three runs of `327f11a3` alternated with the servers of 0.4.0 (`--server-release`). A fourth, of `09e9f4ac`, ran alone.
+
+| Figure | Target | 0.5.0 | 0.4.0 | State |
+|---|---|---|---|---|
+| p99 | 50 | 66, 57, 46, 46 | 315, 73, 53 | **Missed** in the two disturbed runs |
+| With the first seconds | 100 | 104, 100, 49, 49 | 998, 348, 242 | **Missed** in one |
+| Server CPU per keystroke, in µs | Half | 388, 388, 391, 383 | 445, 440, 424 | **Missed** |
+| With `--tls`, once | 1.25 times that half | 479, at a p99 of 61 | | **Missed** |
+| CPU seconds that the host withheld | | 95, 103, 1, 1 | 148, 58, 59 | |
+
+The gateways take 3.4 cores, of which their [sends take half](gateway-roofline.md). The sequencers take 2.6, and [conflict detection](sequencer-cpu.md#a-third-pass) is their largest part.
+
+### Other loads
+
+One run each of `09e9f4ac`, unless a link gives another method.
+
+| Load | Target | Measured | State |
+|---|---|---|---|
+| 300 typists and 20,000 viewers | p99 100 | 85 | Met |
+| 1,000 typists | p99 100 | 61 | Met |
+| `rolling-restart`, at 2,500 keystrokes/s | p99 200 in every second | At most 93 | Met |
+| An owner is killed in a closing call | A pause of 0.5 s | 0.2 s | Met |
+| Conflict lists; refused freezes, in that call | 200 | Up to 162; up to 216, after the failover | Met; **missed** |
+| A zone with 40,000 clients is killed at a quarter of the peak | p99 within 20% | Pauses of 39 s, in a run that was invalid for generator lag | **Missed** |
+| `three-sites` at a quarter of the peak | p99 200 | 1,106, invalid for the lag of generators and relays | **Missed** |
+| [Tables and references](editor-room-latency.md): clients; browser | Within 20% of plain text | No slower; 10% by medians | Met |
+| [Suggesting with 500 comments](editor-room-latency.md): clients; browser | The same | No slower; 29% | Met; **missed** |
+| [Keystroke to paint](editor-room-latency.md) in a closing call of 10 minutes | p99 100 | 356, on an overloaded host | **Missed** |
+
+### Four server cores
+
+[peer-bench](../bench/peer-adapter/README.md) alternated `09e9f4ac` with peers that keep documents in memory only.
+
+| Load | Target | Lattice | Best peer | State |
+|---|---|---|---|---|
+| 300 typists: p99; cores | Half the peer's p99, on no more CPU | 44, 29, 38; 1.3 to 1.6 | Hocuspocus: 42; 0.65 | **Missed** |
+| p99 at 24,000, 30,000, 40,000 and 60,000 edits/s | 200 at 60,000 | 90, 266, 518, 1,520 | y-websocket: 22, 143, 627, 4,230 | **Missed** |
