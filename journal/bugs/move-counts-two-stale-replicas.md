@@ -6,3 +6,6 @@
 `ReplicaAnswers.isSufficient` has no verified quorum then, and counts stale disks over both sets together. It finds two, although each set has one, so nobody claims the shard.
 
 **Not fixed.** Counting each set by itself may be enough, but it changes a safety rule that the model omits, and was not tried. By reading, `force-recover --lost-sequencers` with the emptied node continues the shard.
+
+**A second schedule needs no lost disk.** In `scripts/simulate.sh --seed 152019707`, the one failure of 20,000 seeds on `aee94abc`, a move between cells was planned again while two new replicas deleted their copies. Both were stale when the owner wrote the joint record.
+All five replicas promised its epoch, but the shard was still unserved when the schedule failed 23 s later. That this has the same cause is a guess from the trace.
