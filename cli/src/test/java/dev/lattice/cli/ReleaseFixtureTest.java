@@ -2,6 +2,7 @@ package dev.lattice.cli;
 
 import static dev.lattice.cli.local.LocalClusterSpec.DEFAULT_SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,6 +11,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -28,21 +31,24 @@ import org.junit.jupiter.params.provider.CsvSource;
  * gave. Never regenerate a fixture to make this pass.
  */
 @ParameterizedClass
-@CsvSource({"24faa12, false", "f04f6c4, false", "672cf1ba, true", "c90fd4fc, true"})
+@CsvSource({"24faa12, 1, 6", "f04f6c4, 2, 6", "672cf1ba, 3, 6", "c90fd4fc, 4, 6", "3758fb5e, 5, 8"})
 class ReleaseFixtureTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String RESPONSES_PATH = "responses.jsonl";
     private static final int MIN_RESPONSE_COUNT = 19;
+    private static final int ARCHIVE_LEVEL = 5;
 
     private final Path fixture;
-    private final boolean storesConflicts;
+    private final int featureLevel;
+    private final int backupDocumentCount;
 
     @TempDir
     Path directory;
 
-    ReleaseFixtureTest(String commit, boolean storesConflicts) {
+    ReleaseFixtureTest(String commit, int featureLevel, int backupDocumentCount) {
         this.fixture = Path.of("src", "test", "resources", "releases", commit + ".zip");
-        this.storesConflicts = storesConflicts;
+        this.featureLevel = featureLevel;
+        this.backupDocumentCount = backupDocumentCount;
     }
 
     @Test
@@ -57,25 +63,36 @@ class ReleaseFixtureTest {
                             .body()
                             .path("code")
                             .asText())
-                    .isEqualTo("feature_disabled");
+                    .isEqualTo(Feature.CATALOG.isEnabledAt(featureLevel) ? "" : "feature_disabled");
             cluster.runAdmin("raise-level", String.valueOf(FeatureLevel.HIGHEST))
                     .assertSuccess("The feature level is " + FeatureLevel.HIGHEST);
 
             assertStoredContent(cluster);
             assertEditsReachChangeFeed(cluster);
-            cluster.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: " + (backupDocumentCount + 1) + " documents");
         }
     }
 
     @Test
     void restoresBackup() throws Exception {
-        StoredFixtures.extractPaths(fixture, List.of("backup", RESPONSES_PATH), directory);
+        assertRestores("backup");
+    }
+
+    @Test
+    void restoresArchive() throws Exception {
+        assumeTrue(featureLevel >= ARCHIVE_LEVEL, "The release has no archiver");
+        assertRestores("archive");
+    }
+
+    private void assertRestores(String sourcePath) throws Exception {
+        StoredFixtures.extractPaths(fixture, List.of(sourcePath, RESPONSES_PATH), directory);
         try (var cluster = new TestCluster(directory, 1, 2)) {
-            cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 6 documents");
+            cluster.runAdmin("restore", directory.resolve(sourcePath).toString())
+                    .assertSuccess("Restored " + backupDocumentCount + " documents");
 
             assertStoredContent(cluster);
             assertEditsReachChangeFeed(cluster);
-            cluster.runAdmin("verify").assertSuccess("VERIFIED: 6 documents");
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: " + backupDocumentCount + " documents");
         }
     }
 
@@ -108,7 +125,13 @@ class ReleaseFixtureTest {
                 assertContainsFields(actual.body(), expected.get("body"), path + " at ");
             }
         }
-        if (storesConflicts) {
+        if (Feature.COMMENTS.isEnabledAt(featureLevel)) {
+            String buyerToken = signToken(cluster, "carol", claims -> claims.claim("side", "buyer"));
+            assertThat(cluster.sendRequestAs(buyerToken, "GET", "negotiated/comments", "")
+                            .body())
+                    .contains("Concede this last.");
+        }
+        if (Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel)) {
             assertThat(cluster.sendRequest("GET", "conflict/conflicts", "")
                             .body()
                             .findValuesAsText("insert"))
@@ -188,13 +211,18 @@ class ReleaseFixtureTest {
 
     /** Returns the response to a token of {@code user} that was issued before every fixture's revocations. */
     private static String readWithOldToken(TestCluster cluster, String user, String documentId) throws Exception {
+        Date issueTime = Date.from(Instant.parse("2020-01-01T00:00:00Z"));
+        String token = signToken(cluster, user, claims -> claims.issueTime(issueTime));
+        return cluster.sendRequestAs(token, "GET", documentId, "").body();
+    }
+
+    private static String signToken(TestCluster cluster, String user, UnaryOperator<JWTClaimsSet.Builder> changeClaims)
+            throws Exception {
         JWTClaimsSet claims = SignedJWT.parse(cluster.createEditorToken(user)).getJWTClaimsSet();
         var token = new SignedJWT(
                 new JWSHeader(JWSAlgorithm.HS256),
-                new JWTClaimsSet.Builder(claims)
-                        .issueTime(Date.from(Instant.parse("2020-01-01T00:00:00Z")))
-                        .build());
+                changeClaims.apply(new JWTClaimsSet.Builder(claims)).build());
         token.sign(new MACSigner(cluster.getCluster().getTokenSecret()));
-        return cluster.sendRequestAs(token.serialize(), "GET", documentId, "").body();
+        return token.serialize();
     }
 }
