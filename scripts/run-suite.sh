@@ -53,6 +53,7 @@ case $suite in
   editor-[1-3]) run_browser_tests chromium "${suite#*-}/3" ;;
   firefox-[1-4]) run_browser_tests firefox "${suite#*-}/4" ;;
   sdk) VITEST_MAX_WORKERS=$(((core_count + 1) / 2)) npm --prefix web run test:cluster --workspace client ;;
+  regressions) npm --prefix web run test:regressions --workspace client ;;
   conformance)
     node --test conformance/dist/test/*.test.js
     "${conformance_test[@]}"
@@ -62,7 +63,7 @@ case $suite in
   faults | closing-call) ./lattice bench "$suite-short" --seed "$seed" --ignore-timing --temporary-dir "$TMPDIR" ;;
   model) model/check.sh ;;
   release) scripts/test-release.sh ;;
-  upgrade) scripts/test-upgrade.sh c90fd4fc ;;
+  upgrade) scripts/test-upgrade.sh 3758fb5e ;;
   java-lint)
     # Error Prone sees only the files that are compiled, so it compiles a copy of the sources.
     cp -R --parents pom.xml .mvn ./*/pom.xml ./*/src "$TMPDIR"

@@ -29,6 +29,7 @@ java-units        4 270
 lint              2  90
 model             2 200
 nginx             4  85
+regressions       4 120
 release           4  80
 sdk               4 335
 upgrade           4 330
@@ -57,6 +58,7 @@ list_commands() {
     sdk | conformance) echo nginx haproxy ;;
     nginx | haproxy) echo "$1" ;;
     model) echo spin gcc ;;
+    regressions) echo soffice pdftotext ;;
     release) echo curl nginx ;;
     upgrade) echo curl git ps ;;
   esac

@@ -72,16 +72,13 @@ export class LocalCluster {
 
   /** Signs an editor's token in this process, because starting `lattice token` can take much of a short lifetime. */
   createShortLivedToken(user: string, lifetimeSeconds: number): string {
+    return this.signToken({ sub: user, role: "editor" }, lifetimeSeconds);
+  }
+
+  /** Signs a token with `userClaims`, by default for every document. */
+  signToken(userClaims: object, lifetimeSeconds = 3600): string {
     const iat = Math.floor(Date.now() / 1000);
-    const claims = {
-      sub: user,
-      doc: "*",
-      role: "editor",
-      iss: "lattice",
-      aud: "lattice",
-      iat,
-      exp: iat + lifetimeSeconds,
-    };
+    const claims = { doc: "*", iss: "lattice", aud: "lattice", iat, exp: iat + lifetimeSeconds, ...userClaims };
     const signedText = [{ alg: "HS256" }, claims]
       .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
       .join(".");
