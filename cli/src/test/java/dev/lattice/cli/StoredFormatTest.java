@@ -86,7 +86,8 @@ class StoredFormatTest {
 
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFixtures::replaceStoredAddresses)) {
             cluster.runAdmin("restore", directory.resolve("backup").toString())
-                    .assertFailure("The backup needs featureLevel=5, but the cluster has featureLevel=4");
+                    .assertFailure("The backup needs featureLevel=%d, but the cluster has featureLevel=4"
+                            .formatted(FeatureLevel.HIGHEST));
         }
     }
 

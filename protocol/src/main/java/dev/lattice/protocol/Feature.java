@@ -36,7 +36,9 @@ public enum Feature {
     /** A creation or a restoration carries compressed values, which replicas store unchanged. */
     COMPRESSED_VALUES(5),
     /** The attributes of schema version 2: list definitions, cross-references, tables, notes, images and Word styles. */
-    SCHEMA_2(5);
+    SCHEMA_2(5),
+    /** An import encrypts the texts that a template has of deletable parts. An earlier release would export without them. */
+    ENCRYPTED_TEMPLATE_ENTRIES(6);
 
     private final int level;
 

@@ -14,7 +14,7 @@ public final class FeatureLevel {
     public static final int LOWEST = 4;
 
     /** The highest level that this release supports. */
-    public static final int HIGHEST = 5;
+    public static final int HIGHEST = 6;
 
     private FeatureLevel() {}
 

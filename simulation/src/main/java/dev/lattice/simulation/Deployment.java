@@ -13,11 +13,12 @@ import java.util.random.RandomGenerator;
 public record Deployment(int cellCount, boolean usesCells, int featureLevel) {
     static final Deployment DEFAULT = new Deployment(1, false, FeatureLevel.HIGHEST);
 
-    /** Returns a deployment in which {@code fault} has an effect. Otherwise one in 3 has two cells, one in 6 level 1, and one the previous level. */
+    /** Returns a deployment in which {@code fault} has an effect. Otherwise one in 3 has two cells, one in 6 level 1, one the lowest supported level, and one the previous level. */
     static Deployment pickDeployment(RandomGenerator random, Fault fault) {
         int featureLevel = switch (fault == Fault.LEVEL_RAISE ? 0 : random.nextInt(6)) {
             case 0 -> FeatureLevel.INITIAL;
-            case 1 -> FeatureLevel.HIGHEST - 1;
+            case 1 -> FeatureLevel.LOWEST;
+            case 2 -> FeatureLevel.HIGHEST - 1;
             default -> FeatureLevel.HIGHEST;
         };
         return switch (fault) {
