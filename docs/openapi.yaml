@@ -181,7 +181,7 @@ paths:
                 conflictId:
                   type: string
                   pattern: "^[1-9][0-9]{0,17}$"
-                  description: The conflict of which this edit chooses a wording. What remains of its passage is accepted.
+                  description: The conflict of which this edit chooses a wording. What remains of its passage is accepted. A suggestion leaves the conflict open.
       responses:
         "200":
           description: The edit is saved.

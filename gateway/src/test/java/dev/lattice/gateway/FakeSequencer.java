@@ -194,6 +194,8 @@ public final class FakeSequencer {
                     log.entries.size(),
                     log.content.getChecksum(),
                     DeltaCodec.encode(log.content.toDelta()));
+        } else if (request instanceof DocumentRequest.ListAuthors) {
+            return new DocumentResponse.Authors(List.of());
         } else if (request instanceof DocumentRequest.ListComments) {
             return DocumentResponse.Comments.fromList(new ThreadList(log.entries.size(), List.of()));
         } else if (request instanceof DocumentRequest.ReadEntries read) {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 record AttributeKey(
         String name, int schemaVersion, AttributeScope scope, Predicate<Object> isValidValue, String valueDescription) {
     private static final int MAX_REPORTED_NAME_LENGTH = 32;
-    private static final String ID_EXPRESSION = "[\\w-]{1,32}";
-    private static final Pattern ID = Pattern.compile(ID_EXPRESSION);
+    private static final int MAX_ID_LENGTH = 32;
+    private static final String ID_EXPRESSION = "[\\w-]{1," + MAX_ID_LENGTH + "}";
     private static final Pattern INTEGER = Pattern.compile("[0-9]{1,9}");
     private static final Map<String, AttributeKey> KEYS = loadKeys();
 
@@ -33,9 +33,18 @@ record AttributeKey(
         if (idIndex == 0) {
             return KEYS.get(wireName);
         }
-        return ID.matcher(wireName).region(idIndex, wireName.length()).matches()
-                ? KEYS.get(wireName.substring(0, idIndex))
-                : null;
+        return isId(wireName, idIndex) ? KEYS.get(wireName.substring(0, idIndex)) : null;
+    }
+
+    /** Matches {@link #ID_EXPRESSION} from {@code start}. A matcher for each key would be most of the cost of parsing a mark. */
+    private static boolean isId(String text, int start) {
+        for (int index = start; index < text.length(); index++) {
+            char unit = text.charAt(index);
+            if (unit != '_' && unit != '-' && (unit >= 0x80 || !Character.isLetterOrDigit(unit))) {
+                return false;
+            }
+        }
+        return text.length() > start && text.length() - start <= MAX_ID_LENGTH;
     }
 
     /** @throws InvalidDeltaException if the schema does not have the key */
@@ -63,6 +72,9 @@ record AttributeKey(
     /** Returns the valid value whose text is {@code text}, or null. */
     @Nullable
     Object parseValue(String text) {
+        if (text.isEmpty()) {
+            return null;
+        }
         Object value = isValidValue.test(text)
                 ? text
                 : text.equals("true") ? true : INTEGER.matcher(text).matches() ? Integer.valueOf(text) : text;

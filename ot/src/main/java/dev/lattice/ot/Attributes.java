@@ -1,8 +1,10 @@
 package dev.lattice.ot;
 
 import dev.lattice.ot.InvalidDeltaException.Reason;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,11 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class Attributes {
     private static final int CACHE_INDEX_BITS = 12;
 
-    /** The cache would keep a larger set, such as an image's, after its document has left the memory. */
+    /** A larger set, such as an image's, is cached weakly, or it would stay after its document has left the memory. */
     private static final int MAX_CACHED_FORMAT_BYTES = 4096;
 
     // Unsynchronized: all fields of an instance are final or recomputed, and a lost update only costs an allocation.
     private static final Attributes[] CACHE = new Attributes[1 << CACHE_INDEX_BITS];
+
+    /** A run counts its attributes once toward the limit, so its parts must not each hold a copy. */
+    private static final WeakReference<?>[] LARGE_CACHE = new WeakReference<?>[1 << CACHE_INDEX_BITS];
+
+    private static final int MAX_SCANNED_ENTRY_COUNT = 8;
 
     public static final Attributes NONE = new Attributes(new Entry[0], 0);
 
@@ -33,8 +40,52 @@ public final class Attributes {
             return new Entry(name, key, value, byteCount, name.hashCode() * 31 + Objects.hashCode(value));
         }
 
+        static Entry createValidated(String name, @Nullable Object value) {
+            AttributeKey key = AttributeKey.fromWireName(name);
+            if (value != null) {
+                key.validateValue(value);
+            }
+            return create(name, key, value);
+        }
+
         boolean matches(Entry other) {
             return hash == other.hash && name.equals(other.name) && Objects.equals(value, other.value);
+        }
+    }
+
+    /** Collects a set. Its methods behave like those of {@link Attributes}, in O(log n). */
+    public static final class Builder {
+        private final SortedMap<String, Entry> entriesByName = new TreeMap<>();
+
+        private Builder(Entry[] entries) {
+            for (Entry entry : entries) {
+                entriesByName.put(entry.name, entry);
+            }
+        }
+
+        /** See {@link Attributes#with}. */
+        public void put(String key, @Nullable Object value) {
+            entriesByName.put(key, Entry.createValidated(key, value));
+            requireEntryCount(entriesByName.size());
+        }
+
+        /** See {@link Attributes#withValue}. */
+        void putValue(String key, @Nullable Object value) {
+            if (value == null) {
+                entriesByName.remove(key);
+            } else {
+                put(key, value);
+            }
+        }
+
+        @Nullable
+        Object getValue(String key) {
+            Entry entry = entriesByName.get(key);
+            return entry == null ? null : entry.value;
+        }
+
+        public Attributes build() {
+            return intern(entriesByName.values().toArray(new Entry[0]), entriesByName.size());
         }
     }
 
@@ -50,6 +101,9 @@ public final class Attributes {
 
     /** 0 until it is first used, because most sets are only steps in the decoding of a larger one. */
     private int checksum;
+
+    /** Null until it is first used. Every line and piece of a run shares it. */
+    private @Nullable List<SuggestionMark> marks;
 
     private Attributes(Entry[] entries, int hash) {
         this.entries = entries;
@@ -84,14 +138,14 @@ public final class Attributes {
      * @throws InvalidDeltaException if the schema does not allow the key or the value
      */
     public Attributes with(String key, @Nullable Object value) {
-        AttributeKey schemaKey = AttributeKey.fromWireName(key);
-        if (value != null) {
-            schemaKey.validateValue(value);
-        }
-        Attributes result = merge(new Entry[] {Entry.create(key, schemaKey, value)}, true);
-        Schema.requireAtMost(
-                Reason.SCHEMA_VIOLATION, "attributeCount", result.entries.length, Schema.MAX_COMPONENT_ATTRIBUTE_COUNT);
+        Attributes result = merge(new Entry[] {Entry.createValidated(key, value)}, true);
+        requireEntryCount(result.entries.length);
         return result;
+    }
+
+    /** Returns a mutable copy, for several changes that would each copy this set. */
+    public Builder toBuilder() {
+        return new Builder(entries);
     }
 
     /** Returns this set with the attributes of {@code other}, which must have no null value. */
@@ -216,6 +270,16 @@ public final class Attributes {
         return formatBytes;
     }
 
+    /** See {@link SuggestionMark#listMarks}. */
+    List<SuggestionMark> getMarks() {
+        List<SuggestionMark> result = marks;
+        if (result == null) {
+            result = SuggestionMark.parseMarks(this);
+            marks = result;
+        }
+        return result;
+    }
+
     boolean hasNullValue() {
         return hasNullValue;
     }
@@ -261,12 +325,27 @@ public final class Attributes {
     }
 
     private @Nullable Entry findEntry(String name) {
-        for (Entry entry : entries) {
-            if (entry.name.equals(name)) {
-                return entry;
+        int start = 0;
+        int end = entries.length;
+        while (end - start > MAX_SCANNED_ENTRY_COUNT) {
+            int middle = (start + end) >>> 1;
+            if (name.compareTo(entries[middle].name) < 0) {
+                end = middle;
+            } else {
+                start = middle;
+            }
+        }
+        for (int index = start; index < end; index++) {
+            if (entries[index].name.equals(name)) {
+                return entries[index];
             }
         }
         return null;
+    }
+
+    private static void requireEntryCount(int entryCount) {
+        Schema.requireAtMost(
+                Reason.SCHEMA_VIOLATION, "attributeCount", entryCount, Schema.MAX_COMPONENT_ATTRIBUTE_COUNT);
     }
 
     private Attributes merge(Entry[] laterEntries, boolean keepNull) {
@@ -300,10 +379,20 @@ public final class Attributes {
         Attributes attributes = CACHE[cacheIndex];
         if (attributes == null || !attributes.matches(sortedEntries, count, hash)) {
             attributes = new Attributes(Arrays.copyOf(sortedEntries, count), hash);
-            if (attributes.formatBytes <= MAX_CACHED_FORMAT_BYTES) {
-                CACHE[cacheIndex] = attributes;
+            if (attributes.formatBytes > MAX_CACHED_FORMAT_BYTES) {
+                return internLarge(attributes, cacheIndex);
             }
+            CACHE[cacheIndex] = attributes;
         }
+        return attributes;
+    }
+
+    private static Attributes internLarge(Attributes attributes, int cacheIndex) {
+        WeakReference<?> reference = LARGE_CACHE[cacheIndex];
+        if (reference != null && reference.get() instanceof Attributes cached && cached.equals(attributes)) {
+            return cached;
+        }
+        LARGE_CACHE[cacheIndex] = new WeakReference<>(attributes);
         return attributes;
     }
 

@@ -10,33 +10,51 @@ import java.util.List;
  * the cell, and would keep the cell's newline. The SDK's cell-separation.ts implements the same.
  */
 final class CellSeparator {
-    private static final int SLICE_LENGTH = 256;
-
     /** Where a change of newlines follows text, in the base and in the result. */
     private record Split(int baseIndex, int resultIndex) {}
 
+    /** A line that must end at {@code resultIndex} of the edit's result, with the attributes {@code newline}. */
+    private record Separator(int resultIndex, Attributes newline) {}
+
     private final ContentReader base;
-    private final String insertion;
-    private final DeltaBuilder separators = Delta.builder();
+    private final Meter meter;
+    private final List<Separator> separators = new ArrayList<>();
 
     /** Those whose line in the result has not ended yet. */
     private final List<Split> splits = new ArrayList<>();
 
-    private int separatedIndex;
+    private final AttributesCache<String> newCells;
+    private final AttributesCache<Attributes> originalNewlines;
 
     /** The last result of {@link #findNewline}, which is the first newline from {@code searchStart}. */
     private int newlineIndex = -1;
 
     private int searchStart;
 
-    private CellSeparator(ContentReader base, String insertion) {
+    private CellSeparator(ContentReader base, Meter meter) {
         this.base = base;
-        this.insertion = insertion;
+        this.meter = meter;
+        newCells = new AttributesCache<>(meter, CellSeparator::getOriginalCell);
+        originalNewlines =
+                new AttributesCache<>(meter, newline -> revertMarks(newline).without("template"));
     }
 
     /** Returns the edit of the result of {@code edit} that ends the line of each such text with a newline whose {@code ins} is {@code insertion}. */
-    static Delta createSeparators(Delta edit, ContentReader base, String insertion) {
-        return new CellSeparator(base, insertion).readEdit(edit);
+    static Delta createSeparators(Delta edit, ContentReader base, String insertion, Meter meter) {
+        var suggestedNewlines = new AttributesCache<>(meter, newline -> newline.with(INSERTION_KEY, insertion));
+        DeltaBuilder result = Delta.builder();
+        int index = 0;
+        for (Separator separator : new CellSeparator(base, meter).readEdit(edit)) {
+            result.retain(separator.resultIndex - index).insert("\n", suggestedNewlines.getResult(separator.newline));
+            index = separator.resultIndex;
+        }
+        return result.build();
+    }
+
+    /** Returns the first index at which {@link #createSeparators} inserts, or -1. */
+    static int findFirstSeparator(Delta edit, ContentReader base, Meter meter) {
+        List<Separator> separators = new CellSeparator(base, meter).readEdit(edit);
+        return separators.isEmpty() ? -1 : separators.get(0).resultIndex;
     }
 
     /** Returns the cell that {@code newline} has once its suggested formats are rejected. */
@@ -44,7 +62,7 @@ final class CellSeparator {
         return revertMarks(newline).getString("cell");
     }
 
-    private Delta readEdit(Delta edit) {
+    private List<Separator> readEdit(Delta edit) {
         int index = 0;
         int resultIndex = 0;
         // Null once the current replacement has changed a newline.
@@ -66,11 +84,11 @@ final class CellSeparator {
             split = component.isRetain() ? new Split(index, resultIndex) : split;
         }
         endAtBaseNewline(index, base.getLength());
-        return separators.build();
+        return separators;
     }
 
     private boolean hasNewline(Component change, int index) {
-        return (change.isInsert() ? change.text() : readText(index, index + change.length())).indexOf('\n') >= 0;
+        return change.isInsert() ? change.text().indexOf('\n') >= 0 : findNewline(index) < index + change.length();
     }
 
     private void endAtBaseNewline(int start, int end) {
@@ -80,14 +98,11 @@ final class CellSeparator {
     }
 
     private void endLine(Attributes newline) {
-        String cell = newline.hasValue(INSERTION_KEY) ? getOriginalCell(newline) : "";
+        String cell = !splits.isEmpty() && newline.hasValue(INSERTION_KEY) ? newCells.getResult(newline) : "";
         for (Split split : cell.isEmpty() ? List.<Split>of() : splits) {
-            Attributes original = revertMarks(readAttributes(findNewline(split.baseIndex)));
+            Attributes original = originalNewlines.getResult(readAttributes(findNewline(split.baseIndex)));
             if (!original.getString("cell").equals(cell)) {
-                separators
-                        .retain(split.resultIndex - separatedIndex)
-                        .insert("\n", original.without("template").with(INSERTION_KEY, insertion));
-                separatedIndex = split.resultIndex;
+                separators.add(new Separator(split.resultIndex, original));
             }
         }
         splits.clear();
@@ -96,22 +111,15 @@ final class CellSeparator {
     /** Returns the index of the first newline from {@code start}, or of the last one. */
     private int findNewline(int start) {
         if (start < searchStart || start > newlineIndex) {
+            meter.addCost(Meter.SEARCH_COST);
             searchStart = start;
-            newlineIndex = base.getLength() - 1;
-            for (int index = start; index < newlineIndex; index += SLICE_LENGTH) {
-                int offset = readText(index, Math.min(index + SLICE_LENGTH, newlineIndex))
-                        .indexOf('\n');
-                newlineIndex = offset < 0 ? newlineIndex : index + offset;
-            }
+            newlineIndex = base.findNewline(Math.min(start, base.getLength() - 1));
         }
         return newlineIndex;
     }
 
-    private String readText(int start, int end) {
-        return base.getSlice(start, end).getInsertedText();
-    }
-
     private Attributes readAttributes(int index) {
+        meter.addCost(Meter.SEARCH_COST);
         return base.getSlice(index, index + 1).getComponent(0).attributes();
     }
 

@@ -13,6 +13,7 @@ public final class DeltaBuilder {
     private @Nullable StringBuilder mergedInsertText;
     private Attributes insertAttributes = Attributes.NONE;
     private int deleteLength;
+    private long formatBytes;
 
     DeltaBuilder() {}
 
@@ -34,6 +35,8 @@ public final class DeltaBuilder {
                 && components.get(lastIndex).attributes().equals(attributes)) {
             mergedLength += components.remove(lastIndex).length();
             Delta.requireLength(mergedLength);
+        } else {
+            formatBytes += attributes.getFormatBytes();
         }
         components.add(Component.retain(mergedLength, attributes));
         return this;
@@ -51,6 +54,7 @@ public final class DeltaBuilder {
             flushInsert();
             insertText = text;
             insertAttributes = attributes;
+            formatBytes += attributes.getFormatBytes();
             return this;
         }
         if (mergedInsertText == null) {
@@ -62,6 +66,7 @@ public final class DeltaBuilder {
 
     public DeltaBuilder delete(int length) {
         Delta.requireLength(length);
+        formatBytes += deleteLength == 0 && length > 0 ? Schema.FORMAT_BYTES_PER_RUN : 0;
         deleteLength += length;
         Delta.requireLength(deleteLength);
         return this;
@@ -75,6 +80,11 @@ public final class DeltaBuilder {
         };
     }
 
+    /** Returns the {@link Delta#getFormatBytes} of the components so far, with a trailing retain that {@link #build} would drop. */
+    long getFormatBytes() {
+        return formatBytes;
+    }
+
     /** Returns the delta, and resets this builder. */
     public Delta build() {
         flushInsert();
@@ -85,6 +95,7 @@ public final class DeltaBuilder {
         }
         Delta delta = Delta.create(components);
         components.clear();
+        formatBytes = 0;
         return delta;
     }
 

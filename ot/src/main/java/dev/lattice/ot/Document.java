@@ -3,6 +3,7 @@ package dev.lattice.ot;
 import dev.lattice.ot.InvalidDeltaException.Reason;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The content of a document, as a rope: each component of an edit costs O(log n) plus the length that it inserts or
@@ -11,6 +12,12 @@ import java.util.function.ObjIntConsumer;
  * <p>An instance belongs to one thread. {@link #createSnapshot} returns an independent instance for another thread.
  */
 public final class Document implements ContentReader {
+    /** A retain, an insert and a delete. Their leaves are not charged. */
+    private static final int MAX_KEYSTROKE_COMPONENT_COUNT = 3;
+
+    private static final int COPIED_RUNS_PER_COST = 2;
+    private static final int FORMATTED_LENGTH_PER_COST = 4;
+
     private RopeNode root;
 
     Document(RopeNode root) {
@@ -38,15 +45,20 @@ public final class Document implements ContentReader {
      * @throws InvalidDeltaException on a violation
      */
     public void apply(Delta edit) {
+        apply(edit, Meter.UNLIMITED);
+    }
+
+    /** Like {@link #apply(Delta)}. {@code meter} gets the work on existing content, which the size of {@code edit} does not bound. */
+    public void apply(Delta edit, Meter meter) {
         Schema.validateEdit(edit);
         Schema.validateBounds(edit, root.length);
-        validateAgainstContent(edit);
+        validateAgainstContent(edit, meter);
         // A client's copy can exceed a limit through concurrent edits, and must then still accept deletions.
         if (edit.getLengthChange() > 0) {
             long newLength = (long) root.length + edit.getLengthChange();
             Schema.requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", newLength, Schema.MAX_DOCUMENT_LENGTH);
         }
-        RopeNode newRoot = computeNewRoot(edit);
+        RopeNode newRoot = computeNewRoot(edit, true, meter);
         if (newRoot.formatBytes > root.formatBytes) {
             Schema.requireAtMost(
                     Reason.DOCUMENT_TOO_LARGE, "formatBytes", newRoot.formatBytes, Schema.MAX_FORMAT_BYTES);
@@ -61,7 +73,7 @@ public final class Document implements ContentReader {
      */
     public void applyAccepted(Delta edit) {
         Schema.validateBounds(edit, root.length);
-        root = computeNewRoot(edit);
+        root = computeNewRoot(edit, false, Meter.UNLIMITED);
     }
 
     /** Returns the delta that undoes {@code edit}. Call it before applying {@code edit}. */
@@ -121,6 +133,11 @@ public final class Document implements ContentReader {
         return root.getCharAt(Objects.checkIndex(index, root.length));
     }
 
+    @Override
+    public int findNewline(int startIndex) {
+        return root.findNewline(Objects.checkIndex(startIndex, root.length));
+    }
+
     public String getText() {
         return getText(0, root.length);
     }
@@ -177,7 +194,7 @@ public final class Document implements ContentReader {
                 (text, start, end, attributes) -> builder.insert(text.substring(start, end), attributes));
     }
 
-    private void validateAgainstContent(Delta edit) {
+    private void validateAgainstContent(Delta edit, Meter meter) {
         int index = 0;
         for (int componentIndex = 0; componentIndex < edit.getComponentCount(); componentIndex++) {
             Component component = edit.getComponent(componentIndex);
@@ -187,10 +204,8 @@ public final class Document implements ContentReader {
             Attributes change = component.attributes();
             if (!change.isEmpty()) {
                 root.visitRuns(index, index + component.length(), (text, start, end, attributes) -> {
+                    meter.addCost(1 + (end - start) / FORMATTED_LENGTH_PER_COST);
                     Schema.validateScope(text, start, end, change);
-                    if (attributes.size() + change.size() > Schema.MAX_ATTRIBUTE_COUNT) {
-                        Schema.validateAttributeCount(attributes.compose(change, false));
-                    }
                 });
             }
             index += component.length();
@@ -200,13 +215,18 @@ public final class Document implements ContentReader {
         }
     }
 
-    private RopeNode computeNewRoot(Delta edit) {
+    private RopeNode computeNewRoot(Delta edit, boolean isNewEdit, Meter meter) {
         RopeNode result = root;
+        RunFormatter formatter = null;
         int index = 0;
         int componentIndex = 0;
         int componentCount = edit.getComponentCount();
         while (componentIndex < componentCount) {
             Component component = edit.getComponent(componentIndex++);
+            if (componentCount > MAX_KEYSTROKE_COMPONENT_COUNT && !component.isPlainRetain()) {
+                long leafRunCount = result.sumLeafFormatBytes(index, index + 1) / Schema.FORMAT_BYTES_PER_RUN;
+                meter.addCost(Math.min(leafRunCount, RopeLeaf.MAX_LENGTH) / COPIED_RUNS_PER_COST);
+            }
             if (component.isDelete()) {
                 result = result.replaceRange(index, index + component.length(), RopeLeaf.EMPTY);
             } else if (component.isInsert()) {
@@ -220,11 +240,25 @@ public final class Document implements ContentReader {
                 index += inserted.length;
             } else {
                 if (!component.isPlainRetain()) {
-                    result = result.formatRange(index, index + component.length(), component.attributes());
+                    if (formatter == null) {
+                        formatter = new RunFormatter(isNewEdit ? root.formatBytes : Long.MAX_VALUE, meter);
+                    }
+                    result = result.formatRange(
+                            index, index + component.length(), createChange(formatter, component, isNewEdit));
                 }
                 index += component.length();
             }
         }
         return result;
+    }
+
+    private static UnaryOperator<Attributes> createChange(RunFormatter formatter, Component retain, boolean isNewEdit) {
+        return attributes -> {
+            Attributes result = formatter.applyChange(attributes, retain.attributes());
+            if (isNewEdit) {
+                Schema.validateAttributeCount(result);
+            }
+            return result;
+        };
     }
 }

@@ -1,6 +1,7 @@
 package dev.lattice.ot;
 
 import java.nio.charset.StandardCharsets;
+import java.util.function.UnaryOperator;
 
 /**
  * A leaf of stored content that is still in UTF-8. Most of a loaded document is never edited, and in this form it needs
@@ -23,6 +24,7 @@ final class PackedLeaf extends RopeNode {
         super(
                 runEnds[runEnds.length - 1] >>> OFFSET_BITS,
                 0,
+                containsNewline(utf8),
                 sumFormatBytes(runAttributes),
                 runAttributes[0],
                 runAttributes[runAttributes.length - 1]);
@@ -60,6 +62,11 @@ final class PackedLeaf extends RopeNode {
     }
 
     @Override
+    int findNewline(int start) {
+        return new String(utf8, StandardCharsets.UTF_8).indexOf('\n', start);
+    }
+
+    @Override
     void visitRuns(int start, int end, RunVisitor visitor) {
         for (int run = findRun(start); getUnitStart(run) < end; run++) {
             String text = decodeRun(run);
@@ -82,7 +89,7 @@ final class PackedLeaf extends RopeNode {
     }
 
     @Override
-    RopeNode formatRange(int start, int end, Attributes change) {
+    RopeNode formatRange(int start, int end, UnaryOperator<Attributes> change) {
         return unpack().formatRange(start, end, change);
     }
 
@@ -105,6 +112,15 @@ final class PackedLeaf extends RopeNode {
 
     private int getByteStart(int run) {
         return run == 0 ? 0 : runEnds[run - 1] & OFFSET_MASK;
+    }
+
+    private static boolean containsNewline(byte[] utf8) {
+        for (byte value : utf8) {
+            if (value == '\n') {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long sumFormatBytes(Attributes[] runAttributes) {

@@ -1,5 +1,7 @@
 package dev.lattice.ot;
 
+import java.util.function.UnaryOperator;
+
 /** The concatenation of two subtrees whose heights differ by at most 1. */
 final class RopeBranch extends RopeNode {
     private final RopeNode left;
@@ -9,6 +11,7 @@ final class RopeBranch extends RopeNode {
         super(
                 left.length + right.length,
                 Math.max(left.height, right.height) + 1,
+                left.hasNewline || right.hasNewline,
                 left.formatBytes
                         + right.formatBytes
                         - (left.lastAttributes.equals(right.firstAttributes)
@@ -87,6 +90,16 @@ final class RopeBranch extends RopeNode {
     }
 
     @Override
+    int findNewline(int start) {
+        int index = start < left.length && left.hasNewline ? left.findNewline(start) : -1;
+        if (index >= 0 || !right.hasNewline) {
+            return index;
+        }
+        index = right.findNewline(Math.max(start - left.length, 0));
+        return index < 0 ? index : left.length + index;
+    }
+
+    @Override
     void visitRuns(int start, int end, RunVisitor visitor) {
         if (start < left.length) {
             left.visitRuns(start, Math.min(end, left.length), visitor);
@@ -119,7 +132,7 @@ final class RopeBranch extends RopeNode {
     }
 
     @Override
-    RopeNode formatRange(int start, int end, Attributes change) {
+    RopeNode formatRange(int start, int end, UnaryOperator<Attributes> change) {
         // Unpacking a leaf changes its height.
         return joinBalanced(
                 start < left.length ? left.formatRange(start, Math.min(end, left.length), change) : left,

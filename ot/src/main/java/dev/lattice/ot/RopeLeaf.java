@@ -1,6 +1,7 @@
 package dev.lattice.ot;
 
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /** A short text with its runs of attributes. A leaf boundary may fall inside a surrogate pair. */
 final class RopeLeaf extends RopeNode {
@@ -22,7 +23,13 @@ final class RopeLeaf extends RopeNode {
     private final Attributes[] runAttributes;
 
     private RopeLeaf(String text, char[] runStarts, Attributes[] runAttributes, long formatBytes) {
-        super(text.length(), 0, formatBytes, runAttributes[0], runAttributes[runAttributes.length - 1]);
+        super(
+                text.length(),
+                0,
+                text.indexOf('\n') >= 0,
+                formatBytes,
+                runAttributes[0],
+                runAttributes[runAttributes.length - 1]);
         this.text = text;
         this.runStarts = runStarts;
         this.runAttributes = runAttributes;
@@ -47,6 +54,11 @@ final class RopeLeaf extends RopeNode {
     @Override
     char getCharAt(int index) {
         return text.charAt(index);
+    }
+
+    @Override
+    int findNewline(int start) {
+        return text.indexOf('\n', start);
     }
 
     @Override
@@ -91,14 +103,13 @@ final class RopeLeaf extends RopeNode {
     }
 
     @Override
-    RopeNode formatRange(int start, int end, Attributes change) {
+    RopeNode formatRange(int start, int end, UnaryOperator<Attributes> change) {
         var runs = new Builder(runAttributes.length + 2);
         visitRuns(0, start, runs);
         visitRuns(
                 start,
                 end,
-                (source, runStart, runEnd, attributes) ->
-                        runs.addRun(runEnd - runStart, attributes.compose(change, false)));
+                (source, runStart, runEnd, attributes) -> runs.addRun(runEnd - runStart, change.apply(attributes)));
         visitRuns(end, length, runs);
         return runs.build(text);
     }

@@ -1,5 +1,7 @@
 package dev.lattice.ot;
 
+import java.util.function.UnaryOperator;
+
 /** A node of an immutable AVL tree of formatted text. Edits copy the path to the root and share the rest. */
 abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
     /** Receives a range of {@code text} that has one set of attributes. */
@@ -8,7 +10,11 @@ abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
     }
 
     final int length;
-    final int height;
+
+    /** A byte, which leaves room for {@link #hasNewline} in the same word. */
+    final byte height;
+
+    final boolean hasNewline;
 
     /** Counts each maximal run once, so it does not depend on the shape of the tree. */
     final long formatBytes;
@@ -19,9 +25,16 @@ abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
     // 0 until computed. Unsynchronized, like String.hash: every thread computes the same value.
     private int checksum;
 
-    RopeNode(int length, int height, long formatBytes, Attributes firstAttributes, Attributes lastAttributes) {
+    RopeNode(
+            int length,
+            int height,
+            boolean hasNewline,
+            long formatBytes,
+            Attributes firstAttributes,
+            Attributes lastAttributes) {
         this.length = length;
-        this.height = height;
+        this.height = (byte) height;
+        this.hasNewline = hasNewline;
         this.formatBytes = formatBytes;
         this.firstAttributes = firstAttributes;
         this.lastAttributes = lastAttributes;
@@ -49,6 +62,9 @@ abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
 
     abstract char getCharAt(int index);
 
+    /** Returns the index of the first newline from {@code start}, or -1. */
+    abstract int findNewline(int start);
+
     /** Visits the non-empty range in order. A run that spans leaves is visited once for each leaf. */
     abstract void visitRuns(int start, int end, RunVisitor visitor);
 
@@ -56,6 +72,6 @@ abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
 
     abstract RopeNode replaceRange(int start, int end, RopeNode replacement);
 
-    /** Composes {@code change} onto the attributes of the non-empty range. */
-    abstract RopeNode formatRange(int start, int end, Attributes change);
+    /** Passes the attributes of each run of the non-empty range through {@code change}, in order. */
+    abstract RopeNode formatRange(int start, int end, UnaryOperator<Attributes> change);
 }

@@ -2,20 +2,57 @@ package dev.lattice.ot;
 
 import dev.lattice.ot.InvalidDeltaException.Reason;
 import dev.lattice.ot.SuggestionMark.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * What a user with the role {@code suggester} may do: any edit after which rejecting that user's suggestions gives the same content as
  * before it, with all suggestions of other authors.
  */
 public final class SuggesterRules {
-    private SuggesterRules() {}
+    /**
+     * What the rules compare of a run before and after an edit.
+     *
+     * @param rejected its attributes after a rejection of the user's deletions and formats
+     * @param sharedKeys the formats that several marks have changed, once for each of those marks
+     */
+    private record Summary(Attributes rejected, Set<MarkedKey> sharedKeys) {}
+
+    private record MarkedKey(String markId, String key) implements Comparable<MarkedKey> {
+        /** A hash table needs an order to stay fast if IDs are chosen to collide. */
+        @Override
+        public int compareTo(MarkedKey other) {
+            return markId.equals(other.markId) ? key.compareTo(other.key) : markId.compareTo(other.markId);
+        }
+    }
+
+    private final String user;
+    private final RunFormatter formatter;
+    private final AttributesCache<Summary> summariesBefore;
+    private final AttributesCache<Summary> summariesAfter;
+
+    private SuggesterRules(String user, Meter meter) {
+        this.user = user;
+        formatter = new RunFormatter(Schema.MAX_FORMAT_BYTES, meter);
+        summariesBefore = new AttributesCache<>(meter, this::summarizeRun);
+        summariesAfter = new AttributesCache<>(meter, this::summarizeRun);
+    }
+
+    /** Like the metered form, without a limit. */
+    public static void validateEdit(Delta edit, ContentReader base, String user) {
+        validateEdit(edit, base, user, Meter.UNLIMITED);
+    }
 
     /**
      * @param edit must be within the bounds of {@code base}
-     * @throws InvalidDeltaException with {@link Reason#FORBIDDEN} on a violation
+     * @throws InvalidDeltaException with {@link Reason#FORBIDDEN} on a violation. It may also find that the result has too much formatting
      */
-    public static void validateEdit(Delta edit, ContentReader base, String user) {
+    public static void validateEdit(Delta edit, ContentReader base, String user, Meter meter) {
+        SuggesterRules rules = null;
         int index = 0;
         for (int componentIndex = 0; componentIndex < edit.getComponentCount(); componentIndex++) {
             Component component = edit.getComponent(componentIndex);
@@ -27,28 +64,29 @@ public final class SuggesterRules {
                 continue;
             }
             if (!component.isPlainRetain()) {
-                for (Component run :
-                        base.getSlice(index, index + component.length()).getComponents()) {
-                    if (component.isDelete()) {
-                        require(
-                                SuggestionMark.isInsertedBy(run.attributes(), user),
-                                "deletes text that this user has not suggested",
-                                index);
-                    } else {
-                        require(
-                                isOwnFormat(
-                                        run.attributes(),
-                                        run.attributes().compose(component.attributes(), false),
-                                        user),
-                                "changes attributes that are not this user's suggestion",
-                                index);
-                    }
-                }
+                rules = rules == null ? new SuggesterRules(user, meter) : rules;
+                rules.validateRange(component, index, base, meter);
             }
             index += component.length();
         }
-        Delta separators = CellSeparator.createSeparators(edit, base, user);
-        require(separators.isEmpty(), "moves existing text into a new cell", separators.getStartIndex());
+        int splitIndex = CellSeparator.findFirstSeparator(edit, base, meter);
+        require(splitIndex < 0, "moves existing text into a new cell", splitIndex);
+    }
+
+    private void validateRange(Component component, int index, ContentReader base, Meter meter) {
+        base.visitRuns(index, index + component.length(), meter, run -> {
+            if (component.isDelete()) {
+                require(
+                        SuggestionMark.isInsertedBy(run.attributes(), user),
+                        "deletes text that this user has not suggested",
+                        index);
+            } else {
+                require(
+                        isOwnFormat(run.attributes(), component.attributes(), meter),
+                        "changes attributes that are not this user's suggestion",
+                        index);
+            }
+        });
     }
 
     private static boolean isOwnInsert(Attributes attributes, String user) {
@@ -62,39 +100,33 @@ public final class SuggesterRules {
     }
 
     /** A format of the user's own insertion needs a mark too: an editor may accept an earlier version of that insertion. */
-    private static boolean isOwnFormat(Attributes before, Attributes after, String user) {
-        List<SuggestionMark> oldMarks = SuggestionMark.listMarks(before);
-        List<SuggestionMark> newMarks = SuggestionMark.listMarks(after);
-        for (SuggestionMark mark : newMarks) {
-            if (mark.kind() == Kind.FORMAT && !oldMarks.contains(mark) && sharesAddedKey(mark, oldMarks, newMarks)) {
-                return false;
+    private boolean isOwnFormat(Attributes attributes, Attributes change, Meter meter) {
+        Summary before = summariesBefore.getResult(attributes);
+        Summary after = summariesAfter.getResult(formatter.applyChange(attributes, change));
+        meter.addCost(after.sharedKeys.size());
+        // With two marks for one key, the result of rejecting both would depend on their order, so an edit may add no
+        // such mark.
+        return before.rejected.equals(after.rejected) && before.sharedKeys.containsAll(after.sharedKeys);
+    }
+
+    private Summary summarizeRun(Attributes attributes) {
+        List<SuggestionMark> marks = SuggestionMark.listMarks(attributes);
+        Map<String, String> firstIdsByKey = new HashMap<>();
+        Set<MarkedKey> sharedKeys = new HashSet<>();
+        List<SuggestionMark> ownMarks = new ArrayList<>();
+        for (SuggestionMark mark : marks) {
+            for (String key : mark.changes().keySet()) {
+                String firstId = firstIdsByKey.putIfAbsent(key, mark.id());
+                if (firstId != null) {
+                    sharedKeys.add(new MarkedKey(firstId, key));
+                    sharedKeys.add(new MarkedKey(mark.id(), key));
+                }
+            }
+            if (mark.kind() != Kind.INSERTION && mark.author().equals(user)) {
+                ownMarks.add(mark);
             }
         }
-        Attributes change = rejectMarks(before, oldMarks, user).computeChange(rejectMarks(after, newMarks, user));
-        return change.isEmpty();
-    }
-
-    /** With two marks for one key, the result of rejecting both would depend on their order. */
-    private static boolean sharesAddedKey(
-            SuggestionMark mark, List<SuggestionMark> oldMarks, List<SuggestionMark> newMarks) {
-        return mark.changes().keySet().stream()
-                .filter(key -> oldMarks.stream()
-                        .noneMatch(old ->
-                                old.id().equals(mark.id()) && old.changes().containsKey(key)))
-                .anyMatch(key -> newMarks.stream()
-                                .filter(other -> other.changes().containsKey(key))
-                                .count()
-                        > 1);
-    }
-
-    /** Rejects the deletions and formats that {@code user} has suggested. */
-    private static Attributes rejectMarks(Attributes attributes, List<SuggestionMark> marks, String user) {
-        return SuggestionMark.revertMarks(
-                attributes,
-                marks.stream()
-                        .filter(mark ->
-                                mark.kind() != Kind.INSERTION && mark.author().equals(user))
-                        .toList());
+        return new Summary(SuggestionMark.revertMarks(attributes, ownMarks), sharedKeys);
     }
 
     private static void require(boolean isPermitted, String violation, int index) {

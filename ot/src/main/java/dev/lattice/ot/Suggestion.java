@@ -1,6 +1,8 @@
 package dev.lattice.ot;
 
+import dev.lattice.ot.SuggestionMark.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start the index of its first character
  * @param end the index after its last character. Other text may be between the two
- * @param insertedText with {@link #GAP} between separate parts, as has {@code deletedText}
+ * @param insertedParts the texts of its runs, with {@link #GAP} between separate ones, as has {@code deletedParts}. Up to 64 suggestions
+ *     share the text of a run
  * @param formats the new value of each attribute that it changes
  */
 public record Suggestion(
@@ -21,41 +24,55 @@ public record Suggestion(
         String author,
         int start,
         int end,
-        String insertedText,
-        String deletedText,
+        List<String> insertedParts,
+        List<String> deletedParts,
         SortedMap<String, @Nullable Object> formats) {
     private static final String GAP = " … ";
 
-    /** Returns the suggestions of {@code content} in the order of their starts. */
+    /** Returns the suggestions of {@code content} in the order of their starts. It copies no text. */
     public static List<Suggestion> listSuggestions(Iterable<Component> content) {
         Map<String, Builder> builders = new LinkedHashMap<>();
+        Attributes previous = Attributes.NONE;
         int index = 0;
         for (Component run : content) {
             int start = index;
+            boolean isNewRun = !run.attributes().equals(previous);
             for (SuggestionMark mark : SuggestionMark.listMarks(run.attributes())) {
                 builders.computeIfAbsent(mark.getSuggestionId(), id -> new Builder(mark.author(), start))
-                        .addRun(mark, run, start);
+                        .addRun(mark, run, start, isNewRun);
             }
+            previous = run.attributes();
             index += run.length();
         }
-        List<Suggestion> suggestions = new ArrayList<>();
+        List<Suggestion> suggestions = new ArrayList<>(builders.size());
         builders.forEach((id, builder) -> suggestions.add(new Suggestion(
                 id,
                 builder.author,
                 builder.start,
                 builder.end,
-                builder.inserted.text.toString(),
-                builder.deleted.text.toString(),
+                builder.insertedParts,
+                builder.deletedParts,
                 builder.formats)));
         return suggestions;
     }
 
+    public String insertedText() {
+        return String.join("", insertedParts);
+    }
+
+    public String deletedText() {
+        return String.join("", deletedParts);
+    }
+
+    /** A document can have 800,000 suggestions, so each collection is allocated with its first element. */
     private static final class Builder {
         final String author;
         final int start;
-        final Parts inserted = new Parts();
-        final Parts deleted = new Parts();
-        final SortedMap<String, @Nullable Object> formats = new TreeMap<>();
+        List<String> insertedParts = List.of();
+        List<String> deletedParts = List.of();
+        SortedMap<String, @Nullable Object> formats = Collections.emptySortedMap();
+        int insertedEnd;
+        int deletedEnd;
         int end;
 
         Builder(String author, int start) {
@@ -63,23 +80,30 @@ public record Suggestion(
             this.start = start;
         }
 
-        void addRun(SuggestionMark mark, Component run, int index) {
+        void addRun(SuggestionMark mark, Component run, int index, boolean isNewRun) {
             end = index + run.length();
-            switch (mark.kind()) {
-                case INSERTION -> inserted.addRun(run, index);
-                case DELETION -> deleted.addRun(run, index);
-                case FORMAT -> mark.changes().forEach((key, change) -> formats.put(key, change.newValue()));
+            if (mark.kind() == Kind.INSERTION) {
+                insertedParts = addPart(insertedParts, run.text(), index > insertedEnd);
+                insertedEnd = end;
+            } else if (mark.kind() == Kind.DELETION) {
+                deletedParts = addPart(deletedParts, run.text(), index > deletedEnd);
+                deletedEnd = end;
+            } else if (isNewRun) {
+                formats = formats.isEmpty() ? new TreeMap<>() : formats;
+                mark.changes().forEach((key, change) -> formats.put(key, change.newValue()));
             }
         }
-    }
 
-    private static final class Parts {
-        final StringBuilder text = new StringBuilder();
-        int end;
-
-        void addRun(Component run, int index) {
-            text.append(text.isEmpty() || index == end ? "" : GAP).append(run.text());
-            end = index + run.length();
+        private static List<String> addPart(List<String> parts, String text, boolean isSeparate) {
+            if (parts.isEmpty()) {
+                return List.of(text);
+            }
+            List<String> result = parts.size() == 1 ? new ArrayList<>(parts) : parts;
+            if (isSeparate) {
+                result.add(GAP);
+            }
+            result.add(text);
+            return result;
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.lattice.ot;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attribute that makes a character a part of a suggestion. See docs/integrators/content.md. The SDK's marks.ts implements the same.
  *
- * @param changes by key, the formats that a mark of kind {@code FORMAT} has changed
+ * @param changes by key, the formats that a mark of kind {@code FORMAT} has changed. It is unmodifiable
  */
 public record SuggestionMark(Kind kind, String id, String author, SortedMap<String, FormatChange> changes) {
     public static final String INSERTION_KEY = "ins";
@@ -32,9 +33,13 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
     public record FormatChange(
             @Nullable Object oldValue, @Nullable Object newValue) {}
 
+    public SuggestionMark {
+        changes = changes.isEmpty() ? Collections.emptySortedMap() : Collections.unmodifiableSortedMap(changes);
+    }
+
     /** Creates a mark without format changes. */
     public SuggestionMark(Kind kind, String id, String author) {
-        this(kind, id, author, new TreeMap<>());
+        this(kind, id, author, Collections.emptySortedMap());
     }
 
     public static boolean isMarkKey(String key) {
@@ -54,16 +59,17 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
 
     /** Returns the marks of {@code attributes} in ascending order of key. It ignores null values. */
     public static List<SuggestionMark> listMarks(Attributes attributes) {
-        if (!attributes.hasSuggestion()) {
-            return List.of();
-        }
+        return attributes.hasSuggestion() ? attributes.getMarks() : List.of();
+    }
+
+    static List<SuggestionMark> parseMarks(Attributes attributes) {
         List<SuggestionMark> marks = new ArrayList<>(1);
         attributes.forEach((key, value) -> {
             if (value instanceof String text && isMarkKey(key)) {
                 marks.add(parseMark(key, text));
             }
         });
-        return marks;
+        return List.copyOf(marks);
     }
 
     public static @Nullable SuggestionMark findMark(Attributes attributes, Kind kind) {
@@ -86,11 +92,12 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
 
     /** Returns {@code attributes} without any mark. */
     public static Attributes removeMarks(Attributes attributes) {
-        Attributes result = attributes;
-        for (SuggestionMark mark : listMarks(attributes)) {
-            result = result.without(mark.getKey());
+        if (!attributes.hasSuggestion()) {
+            return attributes;
         }
-        return result;
+        Attributes.Builder result = attributes.toBuilder();
+        listMarks(attributes).forEach(mark -> result.putValue(mark.getKey(), null));
+        return result.build();
     }
 
     /**
@@ -98,16 +105,20 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
      * the marks whose values are in effect go first.
      */
     static Attributes revertMarks(Attributes attributes, List<SuggestionMark> marks) {
-        Attributes result = attributes;
+        if (marks.isEmpty()) {
+            return attributes;
+        }
+        Attributes.Builder result = attributes.toBuilder();
         for (List<SuggestionMark> remaining = new ArrayList<>(marks); !remaining.isEmpty(); ) {
             int index = 0;
             while (index < remaining.size() && !remaining.get(index).isInEffect(result)) {
                 index++;
             }
             SuggestionMark mark = remaining.remove(index % remaining.size());
-            result = mark.revertFormats(result).without(mark.getKey());
+            mark.revertFormats(result);
+            result.putValue(mark.getKey(), null);
         }
-        return result;
+        return result.build();
     }
 
     /** Returns what to display for {@code author}. {@code names} has the display names of users. */
@@ -136,6 +147,11 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
 
     /** Returns {@code attributes} with this mark. */
     public Attributes addTo(Attributes attributes) {
+        return attributes.with(getKey(), formatValue());
+    }
+
+    /** Returns the value of this mark's attribute. */
+    String formatValue() {
         var value = new StringBuilder(kind == Kind.INSERTION ? getSuggestionId() : author);
         changes.forEach((key, change) -> value.append('\t')
                 .append(key)
@@ -143,23 +159,41 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
                 .append(Objects.toString(change.oldValue, ""))
                 .append('\t')
                 .append(Objects.toString(change.newValue, "")));
-        return attributes.with(getKey(), value.toString());
+        return value.toString();
     }
 
     /** Returns {@code attributes} with the old value of each format that still has this mark's new value. */
     public Attributes revertFormats(Attributes attributes) {
-        Attributes result = attributes;
-        for (Map.Entry<String, FormatChange> entry : changes.entrySet()) {
-            if (Objects.equals(attributes.getValue(entry.getKey()), entry.getValue().newValue)) {
-                result = result.withValue(entry.getKey(), entry.getValue().oldValue);
-            }
-        }
-        return result;
+        Attributes.Builder result = attributes.toBuilder();
+        revertFormats(result);
+        return result.build();
     }
 
-    private boolean isInEffect(Attributes attributes) {
-        return changes.entrySet().stream()
-                .allMatch(entry -> Objects.equals(attributes.getValue(entry.getKey()), entry.getValue().newValue));
+    /** Returns this mark without the formats that are invalid on one of the {@link CharacterKinds} in {@code kinds}. */
+    SuggestionMark restrictToKinds(int kinds) {
+        if (changes.isEmpty()) {
+            return this;
+        }
+        var validChanges = new TreeMap<>(changes);
+        validChanges.keySet().removeIf(key -> (kinds & ~AttributeScope.fromKey(key).allowedKinds) != 0);
+        return new SuggestionMark(kind, id, author, validChanges);
+    }
+
+    private void revertFormats(Attributes.Builder attributes) {
+        changes.forEach((key, change) -> {
+            if (Objects.equals(attributes.getValue(key), change.newValue)) {
+                attributes.putValue(key, change.oldValue);
+            }
+        });
+    }
+
+    private boolean isInEffect(Attributes.Builder attributes) {
+        for (Map.Entry<String, FormatChange> entry : changes.entrySet()) {
+            if (!Objects.equals(attributes.getValue(entry.getKey()), entry.getValue().newValue)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Omits a change that the schema does not allow. */
@@ -172,7 +206,7 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
             return new SuggestionMark(Kind.DELETION, key.substring(DELETION_PREFIX.length()), value);
         }
         String[] fields = value.split("\t", -1);
-        var mark = new SuggestionMark(Kind.FORMAT, key.substring(FORMAT_PREFIX.length()), fields[0]);
+        SortedMap<String, FormatChange> changes = new TreeMap<>();
         for (int index = 1; index + 2 < fields.length; index += 3) {
             AttributeKey formatKey = AttributeKey.findKey(fields[index]);
             if (formatKey != null && isFormatKey(fields[index])) {
@@ -180,10 +214,10 @@ public record SuggestionMark(Kind kind, String id, String author, SortedMap<Stri
                 Object newValue = formatKey.parseValue(fields[index + 2]);
                 if ((oldValue == null) == fields[index + 1].isEmpty()
                         && (newValue == null) == fields[index + 2].isEmpty()) {
-                    mark.changes.put(fields[index], new FormatChange(oldValue, newValue));
+                    changes.put(fields[index], new FormatChange(oldValue, newValue));
                 }
             }
         }
-        return mark;
+        return new SuggestionMark(Kind.FORMAT, key.substring(FORMAT_PREFIX.length()), fields[0], changes);
     }
 }

@@ -4,10 +4,10 @@ import dev.lattice.ot.InvalidDeltaException.Reason;
 import dev.lattice.ot.KeptNewlines.Line;
 import dev.lattice.ot.SuggestionMark.Kind;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSelected takes the result of {@link SuggestionMark#getSuggestionId}
  */
 public record SuggestionResolver(Decision decision, Predicate<String> isSelected) {
-    private static final int MAX_LINE_COUNT = 1_000_000;
+    /** Removing a mark takes a few more bytes than the mark has. Only a result that exceeds a document's limit needs more. */
+    private static final int MAX_FORMAT_BYTES = 2 * Schema.MAX_FORMAT_BYTES;
 
     /** What becomes of the suggestions. */
     public enum Decision {
@@ -28,36 +29,87 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
         WITHDRAW
     }
 
-    private interface PieceVisitor {
-        void visitPiece(int index, String text, Attributes attributes);
+    /** What the decision does to the characters that have one set of attributes. */
+    private final class Resolution {
+        final Attributes attributes;
+        final boolean isDeleted;
+        final List<SuggestionMark> marks;
+        final @Nullable Attributes[] changesByKinds = new Attributes[CharacterKinds.ALL + 1];
+
+        Resolution(Attributes attributes) {
+            this.attributes = attributes;
+            isDeleted = isDeleted(attributes);
+            marks = selectMarks(SuggestionMark.listMarks(attributes));
+        }
+
+        /** Sets no format that is invalid on one of the {@link CharacterKinds} in {@code kinds}. */
+        Attributes getChange(int kinds) {
+            Attributes change = changesByKinds[kinds];
+            if (change == null) {
+                change = attributes.computeChange(resolveMarks(
+                        attributes,
+                        marks.stream().map(mark -> mark.restrictToKinds(kinds)).toList()));
+                changesByKinds[kinds] = change;
+            }
+            return change;
+        }
     }
 
-    /** Returns an empty edit if {@code content} has none of the suggestions. */
+    /** Like the metered form, without a limit. */
     public Delta createEdit(Iterable<Component> content) {
+        return createEdit(content, Meter.UNLIMITED);
+    }
+
+    /** Returns an empty edit if {@code content} has none of the suggestions. It only retains and deletes, and may exceed the limits of one edit. */
+    public Delta createEdit(Iterable<Component> content, Meter meter) {
+        var resolutions = new AttributesCache<>(meter, Resolution::new);
+        var cells = new AttributesCache<>(meter, CellSeparator::getOriginalCell);
         int length = 0;
         boolean hasCell = false;
         boolean deletesNewline = false;
         for (Component run : content) {
             length += run.length();
-            hasCell |= !CellSeparator.getOriginalCell(run.attributes()).isEmpty();
-            deletesNewline |= isDeleted(run.attributes()) && run.text().indexOf('\n') >= 0;
+            if (run.text().indexOf('\n') >= 0) {
+                hasCell |= !cells.getResult(run.attributes()).isEmpty();
+                deletesNewline |= resolutions.getResult(run.attributes()).isDeleted;
+            }
         }
-        Map<Integer, Attributes> keptNewlines =
-                hasCell && deletesNewline ? KeptNewlines.findNewlines(listLines(content), decision) : new HashMap<>();
+        NavigableMap<Integer, Attributes> keptNewlines = new TreeMap<>();
+        if (hasCell && deletesNewline) {
+            keptNewlines.putAll(KeptNewlines.findNewlines(listLines(content, resolutions, cells), decision));
+        }
         keptNewlines.putIfAbsent(length - 1, Attributes.NONE);
         DeltaBuilder edit = Delta.builder();
-        visitPieces(content, attributes -> attributes.hasSuggestion(), (index, text, attributes) -> {
-            Attributes keptChange = keptNewlines.get(index);
-            if (keptChange == null && isDeleted(attributes)) {
-                edit.delete(text.length());
-            } else {
-                Attributes resolved = resolveMarks(attributes, text);
-                edit.retain(
-                        text.length(),
-                        attributes.computeChange(keptChange == null ? resolved : resolved.withAll(keptChange)));
+        int index = 0;
+        for (Component run : content) {
+            Resolution resolution = resolutions.getResult(run.attributes());
+            int start = 0;
+            for (var kept : keptNewlines.subMap(index, index + run.length()).entrySet()) {
+                appendRange(edit, resolution, run.text().substring(start, kept.getKey() - index), meter);
+                Attributes resolved = run.attributes().applyChange(resolution.getChange(CharacterKinds.NEWLINE));
+                edit.retain(1, run.attributes().computeChange(resolved.withAll(kept.getValue())));
+                start = kept.getKey() - index + 1;
             }
-        });
+            appendRange(edit, resolution, run.text().substring(start), meter);
+            index += run.length();
+        }
         return edit.build();
+    }
+
+    /** Each newline of {@code text}, and the text between two of them, keeps the formats that are valid on it. */
+    private static void appendRange(DeltaBuilder edit, Resolution resolution, String text, Meter meter) {
+        if (resolution.isDeleted) {
+            edit.delete(text.length());
+        } else if (resolution.marks.stream().allMatch(mark -> mark.changes().isEmpty())) {
+            edit.retain(text.length(), resolution.getChange(0));
+        } else {
+            for (int start = 0, end; start < text.length(); start = end) {
+                end = CharacterKinds.findPieceEnd(text, start);
+                meter.addCost(Meter.RUN_COST);
+                edit.retain(end - start, resolution.getChange(CharacterKinds.getKinds(text, start, end)));
+                Schema.requireAtMost(Reason.DOCUMENT_TOO_LARGE, "formatBytes", edit.getFormatBytes(), MAX_FORMAT_BYTES);
+            }
+        }
     }
 
     private boolean isDeleted(Attributes attributes) {
@@ -66,28 +118,16 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
                 .anyMatch(mark -> mark.kind() == deletedKind && isSelected.test(mark.getSuggestionId()));
     }
 
-    /** Sets no format that is invalid on {@code text}. */
-    private Attributes resolveMarks(Attributes attributes, String text) {
-        List<SuggestionMark> marks = selectMarks(SuggestionMark.listMarks(attributes));
-        for (SuggestionMark mark : marks) {
-            if (mark.kind() == Kind.FORMAT) {
-                int kinds = text.chars()
-                        .map(unit -> CharacterKinds.getKind((char) unit))
-                        .reduce(0, (left, right) -> left | right);
-                mark.changes().keySet().removeIf(key -> (kinds & ~AttributeScope.fromKey(key).allowedKinds) != 0);
-            }
-        }
-        if (decision != Decision.ACCEPT) {
+    private Attributes resolveMarks(Attributes attributes, List<SuggestionMark> marks) {
+        if (decision != Decision.ACCEPT || marks.isEmpty()) {
             return SuggestionMark.revertMarks(attributes, marks);
         }
-        Attributes result = attributes;
+        Attributes.Builder result = attributes.toBuilder();
         for (SuggestionMark mark : marks) {
-            for (var entry : mark.changes().entrySet()) {
-                result = result.withValue(entry.getKey(), entry.getValue().newValue());
-            }
-            result = result.without(mark.getKey());
+            mark.changes().forEach((key, change) -> result.putValue(key, change.newValue()));
+            result.putValue(mark.getKey(), null);
         }
-        return result;
+        return result.build();
     }
 
     /** If a suggester has two marks for one format, it can only withdraw all of its formats of that character. */
@@ -106,40 +146,40 @@ public record SuggestionResolver(Decision decision, Predicate<String> isSelected
                 .flatMap(mark -> mark.changes().keySet().stream())
                 .toList();
         boolean selectsAll =
-                Set.copyOf(keys).size() < keys.size() && selected.stream().anyMatch(formats::contains);
+                new HashSet<>(keys).size() < keys.size() && selected.stream().anyMatch(formats::contains);
         return marks.stream()
                 .filter(mark -> selected.contains(mark) || (selectsAll && formats.contains(mark)))
                 .toList();
     }
 
-    private List<Line> listLines(Iterable<Component> content) {
+    /**
+     * Lists the first and the last line that end in each run. Those between them have the same attributes as the last, and a deleted run
+     * keeps none of their text, so no decision keeps their newlines.
+     */
+    private List<Line> listLines(
+            Iterable<Component> content, AttributesCache<Resolution> resolutions, AttributesCache<String> cells) {
         List<Line> lines = new ArrayList<>();
-        @Nullable String[] textInsertion = {null};
-        visitPieces(content, attributes -> true, (index, text, attributes) -> {
-            String insertion = decision == Decision.ACCEPT ? "" : attributes.getString(SuggestionMark.INSERTION_KEY);
-            if (text.equals("\n")) {
-                Schema.requireAtMost(Reason.DOCUMENT_TOO_LARGE, "lineCount", lines.size() + 1L, MAX_LINE_COUNT);
-                String cell = CellSeparator.getOriginalCell(attributes);
-                lines.add(new Line(index, cell, isDeleted(attributes), insertion, textInsertion[0]));
-                textInsertion[0] = null;
-            } else if (!isDeleted(attributes)) {
-                textInsertion[0] = KeptNewlines.mergeInsertions(textInsertion[0], insertion);
-            }
-        });
-        return lines;
-    }
-
-    /** Visits the runs of {@code content}. In those that {@code isSplit} selects, each newline is a piece of its own. */
-    private static void visitPieces(Iterable<Component> content, Predicate<Attributes> isSplit, PieceVisitor visitor) {
+        String textInsertion = null;
         int index = 0;
         for (Component run : content) {
-            String text = run.text();
-            for (int start = 0, end; start < text.length(); start = end) {
-                int newlineIndex = isSplit.test(run.attributes()) ? text.indexOf('\n', start) : -1;
-                end = newlineIndex < 0 ? text.length() : Math.max(newlineIndex, start + 1);
-                visitor.visitPiece(index + start, text.substring(start, end), run.attributes());
+            boolean isDeleted = resolutions.getResult(run.attributes()).isDeleted;
+            String insertion =
+                    decision == Decision.ACCEPT ? "" : run.attributes().getString(SuggestionMark.INSERTION_KEY);
+            int firstOffset = run.text().indexOf('\n');
+            int lastOffset = run.text().lastIndexOf('\n');
+            if (firstOffset != 0 && !isDeleted) {
+                textInsertion = KeptNewlines.mergeInsertions(textInsertion, insertion);
             }
-            index += text.length();
+            if (firstOffset >= 0) {
+                String cell = cells.getResult(run.attributes());
+                lines.add(new Line(index + firstOffset, cell, isDeleted, insertion, textInsertion));
+                if (lastOffset > firstOffset) {
+                    lines.add(new Line(index + lastOffset, cell, isDeleted, insertion, null));
+                }
+                textInsertion = lastOffset < run.length() - 1 && !isDeleted ? insertion : null;
+            }
+            index += run.length();
         }
+        return lines;
     }
 }

@@ -16,6 +16,7 @@ import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Runs test-vectors/suggestions.json, which the TypeScript SDK writes. */
@@ -38,7 +39,23 @@ class SuggestionVectorsTest {
                     .isEqualTo(testCase.get("isPermitted").asBoolean());
             content.apply(tracked);
             JsonNode suggestions = MAPPER.valueToTree(
-                    Suggestion.listSuggestions(content.toDelta().getComponents()));
+                    Suggestion.listSuggestions(content.toDelta().getComponents()).stream()
+                            .map(suggestion -> Map.of(
+                                    "id",
+                                    suggestion.id(),
+                                    "author",
+                                    suggestion.author(),
+                                    "start",
+                                    suggestion.start(),
+                                    "end",
+                                    suggestion.end(),
+                                    "insertedText",
+                                    suggestion.insertedText(),
+                                    "deletedText",
+                                    suggestion.deletedText(),
+                                    "formats",
+                                    suggestion.formats()))
+                            .toList());
             assertThat(suggestions).isEqualTo(testCase.get("suggestions"));
             for (Decision decision : Decision.values()) {
                 assertThat(new SuggestionResolver(decision, id -> id.endsWith(":sam"))

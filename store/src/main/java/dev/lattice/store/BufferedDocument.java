@@ -7,6 +7,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Meter;
 import dev.lattice.ot.Schema;
 import java.util.Arrays;
 import java.util.Objects;
@@ -58,17 +59,17 @@ public final class BufferedDocument implements ContentReader {
     }
 
     /** Like {@link Document#apply}, for an edit whose inserts have passed {@link Schema#validateEdit}. */
-    public void apply(Delta edit) {
-        if (!tryBufferEdit(edit) && !tryApplyBetweenRuns(edit)) {
+    public void apply(Delta edit, Meter meter) {
+        if (!tryBufferEdit(edit) && !tryApplyBetweenRuns(edit, meter)) {
             flushRuns();
-            document.apply(edit);
+            document.apply(edit, meter);
             refreshSize();
         }
     }
 
     /** Like {@link Document#applyAccepted}. */
     public void applyAccepted(Delta edit) {
-        if (!tryBufferEdit(edit) && !tryApplyBetweenRuns(edit)) {
+        if (!tryBufferEdit(edit) && !tryApplyBetweenRuns(edit, Meter.UNLIMITED)) {
             flushRuns();
             document.applyAccepted(edit);
             refreshSize();
@@ -105,6 +106,27 @@ public final class BufferedDocument implements ContentReader {
             }
         }
         return slice.build();
+    }
+
+    /** Flushes no run. */
+    @Override
+    public int findNewline(int startIndex) {
+        int precedingLength = 0;
+        int run = 0;
+        while (run < runCount && precedingLength + getIndex(run) + getRunLength(run) <= startIndex) {
+            precedingLength += getRunLength(run++);
+        }
+        int documentIndex = document.findNewline(
+                Math.min(startIndex - precedingLength, run < runCount ? getIndex(run) : Integer.MAX_VALUE));
+        for (; run < runCount && getIndex(run) <= documentIndex; precedingLength += getRunLength(run++)) {
+            int runStart = precedingLength + getIndex(run);
+            for (int offset = Math.max(0, startIndex - runStart); offset < getRunLength(run); offset++) {
+                if (slotText[getTextStart(run) + offset] == '\n') {
+                    return runStart + offset;
+                }
+            }
+        }
+        return precedingLength + documentIndex;
     }
 
     @Override
@@ -184,7 +206,7 @@ public final class BufferedDocument implements ContentReader {
     }
 
     /** Applies a small, valid edit far from every limit, and flushes only the runs that it touches. */
-    private boolean tryApplyBetweenRuns(Delta edit) {
+    private boolean tryApplyBetweenRuns(Delta edit, Meter meter) {
         int startIndex = edit.getStartIndex();
         if (runCount == 0
                 || edit.getComponentCount() > MAX_LOCAL_COMPONENT_COUNT
@@ -202,7 +224,7 @@ public final class BufferedDocument implements ContentReader {
         // A preceding run ends before startIndex, so that stays positive.
         Document result = document.createSnapshot();
         try {
-            result.apply(precedingLength == 0 ? edit : edit.shiftBy(-precedingLength));
+            result.apply(precedingLength == 0 ? edit : edit.shiftBy(-precedingLength), meter);
         } catch (InvalidDeltaException exception) {
             // The caller repeats it, so that the message has the edit's own indexes.
             return false;

@@ -7,6 +7,7 @@ import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Meter;
 import dev.lattice.ot.Schema;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +37,7 @@ class BufferedDocumentTest {
 
                 String violation = findViolation(() -> expected.apply(edit));
 
-                assertThat(findViolation(() -> actual.apply(edit)))
+                assertThat(findViolation(() -> actual.apply(edit, Meter.UNLIMITED)))
                         .as("seed=%d step=%d", seed, step)
                         .isEqualTo(violation);
                 assertThat(actual.getLength()).isEqualTo(expected.getLength());
@@ -56,14 +57,38 @@ class BufferedDocumentTest {
     }
 
     @Test
+    void findsTheNextNewlineInBufferedAndStoredText() {
+        for (int seed = 0; seed < 100; seed++) {
+            var random = new SplittableRandom(seed);
+            var expected = new StringBuilder("x".repeat(random.nextInt(3000)) + "\n" + "y".repeat(3000) + "\n");
+            var actual = new BufferedDocument(Document.fromText(expected.toString()));
+            int[] carets = random.ints(8, 0, expected.length()).toArray();
+            for (int step = 0; step < 100; step++) {
+                int caret = carets[random.nextInt(carets.length)];
+                String text = random.nextInt(6) == 0 ? "\n" : "z";
+                expected.insert(caret, text);
+                actual.apply(Delta.insertAt(caret, text), Meter.UNLIMITED);
+                Arrays.setAll(carets, index -> carets[index] + (carets[index] >= caret ? 1 : 0));
+
+                for (int start :
+                        new int[] {random.nextInt(expected.length()), Math.max(0, caret - 2), caret, caret + 1}) {
+                    assertThat(actual.findNewline(start))
+                            .as("seed=%d step=%d", seed, step)
+                            .isEqualTo(expected.indexOf("\n", start));
+                }
+            }
+        }
+    }
+
+    @Test
     void enforcesLengthLimitOnKeystrokes() {
         int remainingLength = 300;
         var document = new BufferedDocument(
                 Document.fromText("a".repeat(Schema.MAX_DOCUMENT_LENGTH - remainingLength - 1) + "\n"));
         IntStream.range(0, remainingLength)
-                .forEach(index -> document.apply(Delta.insertAt(1000 * (index % 4) + index, "x")));
+                .forEach(index -> document.apply(Delta.insertAt(1000 * (index % 4) + index, "x"), Meter.UNLIMITED));
 
-        assertThatThrownBy(() -> document.apply(Delta.insertAt(0, "x")))
+        assertThatThrownBy(() -> document.apply(Delta.insertAt(0, "x"), Meter.UNLIMITED))
                 .hasMessageContaining("documentLength=16000001");
     }
 
@@ -75,7 +100,7 @@ class BufferedDocumentTest {
         for (int index = 0; violation.isEmpty(); index += 100) {
             Delta edit = Delta.insertAt(index, "x", Attributes.of("link", "https://a.example/" + "a".repeat(2000)));
             violation = findViolation(() -> expected.apply(edit));
-            assertThat(findViolation(() -> actual.apply(edit))).isEqualTo(violation);
+            assertThat(findViolation(() -> actual.apply(edit, Meter.UNLIMITED))).isEqualTo(violation);
         }
 
         assertThat(violation).contains("formatBytes");

@@ -40,9 +40,9 @@ final class SimulatedExecutor implements BackgroundExecutor {
         }
     }
 
-    private static <T> Runnable runTask(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+    private <T> Runnable runTask(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
         try {
-            T result = task.get();
+            T result = process.runBackgroundTask(task);
             return () -> onSuccess.accept(result);
         } catch (RuntimeException exception) {
             return () -> onFailure.accept(exception);

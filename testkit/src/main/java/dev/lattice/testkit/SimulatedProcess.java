@@ -196,6 +196,11 @@ public final class SimulatedProcess implements EventLoop {
         }
     }
 
+    <T> T runBackgroundTask(Supplier<T> task) {
+        WorkMeter meter = simulation.findWorkMeter(host);
+        return meter == null ? task.get() : meter.runBackgroundTask(task);
+    }
+
     void countBackgroundTask() {
         WorkMeter meter = simulation.findWorkMeter(host);
         if (meter != null) {

@@ -2,6 +2,7 @@ package dev.lattice.testkit;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.function.Supplier;
 
 /** Counts the work of the simulated processes whose host names start with {@code hostPrefix}. */
 public final class WorkMeter {
@@ -11,6 +12,7 @@ public final class WorkMeter {
     private long taskCount;
     private long backgroundTaskCount;
     private long allocatedBytes;
+    private long backgroundAllocatedBytes;
 
     public WorkMeter(String hostPrefix) {
         this.hostPrefix = hostPrefix;
@@ -31,6 +33,11 @@ public final class WorkMeter {
         return allocatedBytes;
     }
 
+    /** Returns the part of {@link #getAllocatedBytes} that no other thread would have allocated. */
+    public long getLoopAllocatedBytes() {
+        return allocatedBytes - backgroundAllocatedBytes;
+    }
+
     boolean includesHost(String host) {
         return host.startsWith(hostPrefix);
     }
@@ -40,6 +47,16 @@ public final class WorkMeter {
         task.run();
         allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
         taskCount++;
+    }
+
+    /** Runs the part of a task that stands for another thread. */
+    <T> T runBackgroundTask(Supplier<T> task) {
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        try {
+            return task.get();
+        } finally {
+            backgroundAllocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+        }
     }
 
     void countBackgroundTask() {

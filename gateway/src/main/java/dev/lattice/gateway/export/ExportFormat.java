@@ -3,6 +3,7 @@ package dev.lattice.gateway.export;
 import dev.lattice.docx.DocxFormat;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.write.DocxExport;
+import dev.lattice.ot.DisplayedFormats;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.content.Layout;
@@ -54,10 +55,11 @@ public enum ExportFormat {
             Map<String, String> authorNames,
             OutputStream output,
             MemoryMeter meter) {
+        var displayed = new DisplayedFormats(content);
         switch (this) {
-            case TEXT -> TextExport.writeText(new Layout(content, meter::addBytes), output);
-            case HTML -> HtmlExport.writeHtml(title, new Layout(content, meter::addBytes), authorNames, output);
-            case DOCX -> DocxExport.writeFile(content, threads, authorNames, output, meter);
+            case TEXT -> TextExport.writeText(new Layout(displayed, meter::addBytes), output);
+            case HTML -> HtmlExport.writeHtml(title, new Layout(displayed, meter::addBytes), authorNames, output);
+            case DOCX -> DocxExport.writeFile(displayed, threads, authorNames, output, meter);
             case JSON -> ContentDigest.writeCanonicalForm(content, output);
         }
     }

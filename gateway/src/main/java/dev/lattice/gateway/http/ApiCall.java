@@ -7,6 +7,7 @@ import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.ot.Meter;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
@@ -114,6 +115,11 @@ public final class ApiCall {
 
     Job getJob() {
         return job;
+    }
+
+    /** Returns a meter that ends a conversion once the client has left. It suits work that the limits of a document bound. */
+    Meter getCancellationMeter() {
+        return cost -> job.requireActive();
     }
 
     /** Throws {@code FEATURE_DISABLED} while the cluster's level is too low for {@code feature}. */

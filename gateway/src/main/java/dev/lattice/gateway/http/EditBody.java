@@ -65,15 +65,18 @@ final class EditBody {
         if (plainEdit == null) {
             return CompletableFuture.completedFuture(this);
         }
+        String user = call.getGrant().user();
         String id = SuggestionRoutes.deriveSuggestionId(
+                user,
                 new ByteWriter().writeString(clientId).writeVarint(clientSeq).toByteArray());
-        var tracker = new SuggestionTracker(id, call.getGrant().user());
+        var tracker = new SuggestionTracker(id, user);
         return HistoryRoutes.readBaseVersion(call, baseSeq)
                 .thenCompose(base ->
                         call.convert(base.chunks().size() + (long) Objects.requireNonNull(delta).length, () -> {
                             Document content = SuggestionRoutes.decodeDocument(base.chunks());
                             Schema.validateBounds(plainEdit, content.getLength());
-                            Delta tracked = tracker.trackEdit(plainEdit, content);
+                            Delta tracked = tracker.trackEdit(plainEdit, content, call.getCancellationMeter());
+                            Schema.validateEdit(tracked);
                             delta = DeltaCodec.encode(tracked);
                             originals = Originals.encodeEdit(clientSeq, baseSeq, tracked);
                             return tracked;
@@ -95,7 +98,8 @@ final class EditBody {
                 Objects.requireNonNull(delta),
                 call.createOriginals(originals, resumeToken),
                 call.getAuthorName(),
-                conflictId,
+                // A suggestion decides nothing, since it may be rejected.
+                isSuggested ? 0 : conflictId,
                 call.isSuggester());
     }
 

@@ -76,7 +76,7 @@ final class LifecycleRoutes {
             String suffix = "v" + version.seq();
             return decision.isEmpty()
                     ? exportContent(call, content, List.of(), format, suffix)
-                    : call.convert(content.size(), () -> SuggestionRoutes.resolveAll(content, decision.get()))
+                    : call.convert(content.size(), () -> SuggestionRoutes.resolveAll(call, content, decision.get()))
                             .thenCompose(resolved -> exportContent(
                                     call,
                                     resolved,
@@ -108,9 +108,10 @@ final class LifecycleRoutes {
                             "Content-Disposition",
                             "attachment; filename=\"%s-%s.%s\""
                                     .formatted(call.getDocumentId(), nameSuffix, format.getExtension()));
-            return format == ExportFormat.DOCX
-                    ? call.convertOffLoop(content.size(), render)
-                    : call.convertInPieces(content.size(), render);
+            // Tables, clause numbers and references can make a small content thousands of times larger.
+            return format == ExportFormat.JSON
+                    ? call.convertInPieces(content.size(), render)
+                    : call.convertOffLoop(content.size(), render);
         });
     }
 

@@ -14,6 +14,9 @@ final class ResponseBuffer extends OutputStream {
     /** Of the input, and of what the conversion has reserved. */
     private long heldBytes;
 
+    /** Of the body, in chunks that it holds no copy of. */
+    private long sharedBytes;
+
     private final ByteChunks.Builder body = new ByteChunks.Builder();
 
     ResponseBuffer(Job job, long inputBytes) {
@@ -29,15 +32,30 @@ final class ResponseBuffer extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) {
         job.requireActive();
-        job.growTo(heldBytes + body.size() + length);
+        job.growTo(getHeapBytes() + length);
         body.appendBytes(bytes, offset, length);
+    }
+
+    /** Appends {@code chunk} without a copy, however often it is written. The caller reserves it once. */
+    void writeShared(byte[] chunk) {
+        job.requireActive();
+        sharedBytes += chunk.length;
+        body.appendShared(chunk);
+    }
+
+    long getHeapBytes() {
+        return heldBytes + body.size() - sharedBytes;
+    }
+
+    int getBodySize() {
+        return body.size();
     }
 
     /** Reserves memory that the conversion holds until its end. */
     void reserveBytes(long byteCount) {
         job.requireActive();
         heldBytes += byteCount;
-        job.growTo(heldBytes + body.size());
+        job.growTo(getHeapBytes());
     }
 
     ByteChunks buildBody() {

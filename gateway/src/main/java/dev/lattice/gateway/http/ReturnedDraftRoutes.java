@@ -109,7 +109,7 @@ final class ReturnedDraftRoutes {
                 .omissions()
                 .forEach((omission, count) -> omissions.addOmissions(omission, omission.hidesChanges() ? count : 0));
         var options = new DraftComparison.Options(
-                SuggestionRoutes.deriveSuggestionId(request), names, author -> isSuggester ? user : author);
+                SuggestionRoutes.deriveSuggestionId(user, request), names, author -> isSuggester ? user : author);
         return new Comparison(
                 request,
                 DraftComparison.compareDrafts(

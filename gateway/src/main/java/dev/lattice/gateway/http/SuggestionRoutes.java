@@ -1,6 +1,5 @@
 package dev.lattice.gateway.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
@@ -22,7 +21,6 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
@@ -70,13 +68,19 @@ final class SuggestionRoutes {
         final NavigableSet<String> ids = new TreeSet<>();
         long seq;
         boolean selectsAll;
+
+        /** The encoding of this selection and its decision. */
+        byte[] request = {};
     }
 
     private SuggestionRoutes() {}
 
-    /** Returns an ID for the suggestion of a request, which is the same when that request is repeated. */
-    static String deriveSuggestionId(byte[] request) {
-        return hashBytes(request, SUGGESTION_ID_BYTES);
+    /**
+     * Returns an ID for the suggestion of a request, which is the same when its user repeats that request. The key of a mark has no
+     * author, so two users' equal requests need different IDs.
+     */
+    static String deriveSuggestionId(String user, byte[] request) {
+        return hashBytes(new ByteWriter().writeString(user).writeRaw(request).toByteArray(), SUGGESTION_ID_BYTES);
     }
 
     /** Returns the display name of each user who has a suggestion in {@code content}, and has one. */
@@ -92,9 +96,10 @@ final class SuggestionRoutes {
     }
 
     /** Returns {@code content} after all of its suggestions are accepted or rejected. */
-    static ByteChunks resolveAll(ByteChunks content, Decision decision) {
+    static ByteChunks resolveAll(ApiCall call, ByteChunks content, Decision decision) {
         Document document = decodeDocument(content);
-        document.applyAccepted(new SuggestionResolver(decision, id -> true).createEdit(new ChunkedDelta(content)));
+        document.applyAccepted(new SuggestionResolver(decision, id -> true)
+                .createEdit(new ChunkedDelta(content), call.getCancellationMeter()));
         return ByteChunks.wrap(DeltaCodec.encode(document.toDelta()));
     }
 
@@ -108,19 +113,22 @@ final class SuggestionRoutes {
         if (edit.isEmpty()) {
             return CompletableFuture.completedFuture(new DocumentResponse.Committed(baseSeq));
         }
-        String clientId = "suggestions:" + hashBytes(request, CLIENT_ID_BYTES);
-        return call.convert(edit.getFormatBytes() + edit.getInsertedLength(), () -> {
+        record Encoded(String clientId, byte[] delta, byte[] originals) {}
+        return call.convert(request.length + edit.getFormatBytes() + edit.getInsertedLength(), () -> {
                     Schema.validateEdit(edit);
-                    return List.of(DeltaCodec.encode(edit), Originals.encodeEdit(1, baseSeq, edit));
+                    return new Encoded(
+                            "suggestions:" + hashBytes(request, CLIENT_ID_BYTES),
+                            DeltaCodec.encode(edit),
+                            Originals.encodeEdit(1, baseSeq, edit));
                 })
                 .thenCompose(encoded -> call.requestWrite(
                         new DocumentRequest.SubmitEdit(
                                 call.getGrant().user(),
-                                clientId,
+                                encoded.clientId(),
                                 1,
                                 baseSeq,
-                                encoded.get(0),
-                                call.createOriginals(encoded.get(1), new byte[0]),
+                                encoded.delta(),
+                                call.createOriginals(encoded.originals(), new byte[0]),
                                 call.getAuthorName(),
                                 0,
                                 call.isSuggester()),
@@ -129,19 +137,23 @@ final class SuggestionRoutes {
 
     /** An edit that is derived from an earlier version may repeat an attribute value, such as a link or an image, that only the history has. */
     static CompletableFuture<Delta> requireReadableValues(ApiCall call, long baseSeq, Delta edit) {
-        boolean repeatsText = edit.getComponents().stream()
-                .filter(Component::isRetain)
-                .map(Component::attributes)
-                .anyMatch(SuggestionRoutes::containsTextValue);
-        if (!repeatsText || call.getGrant().getHistoryVersions().contains(baseSeq)) {
+        if (call.getGrant().getHistoryVersions().contains(baseSeq)) {
             return CompletableFuture.completedFuture(edit);
         }
-        return HistoryRoutes.readVersion(call, 0).thenApply(current -> {
-            if (current.seq() != baseSeq) {
-                call.getGrant().requireVersion(baseSeq);
-            }
-            return edit;
-        });
+        return call.convertInPieces(
+                        edit.getFormatBytes(),
+                        () -> edit.getComponents().stream()
+                                .filter(Component::isRetain)
+                                .map(Component::attributes)
+                                .anyMatch(SuggestionRoutes::containsTextValue))
+                .thenCompose(repeatsText -> !repeatsText
+                        ? CompletableFuture.completedFuture(edit)
+                        : HistoryRoutes.readVersion(call, 0).thenApply(current -> {
+                            if (current.seq() != baseSeq) {
+                                call.getGrant().requireVersion(baseSeq);
+                            }
+                            return edit;
+                        }));
     }
 
     private static boolean containsTextValue(Attributes change) {
@@ -164,54 +176,41 @@ final class SuggestionRoutes {
 
     private static CompletableFuture<ApiResponse> listSuggestions(ApiCall call) {
         return HistoryRoutes.readVersion(call, 0).thenCompose(version -> {
-            int byteCount = version.chunks().size();
-            return call.convert(byteCount, () -> Suggestion.listSuggestions(new ChunkedDelta(version.chunks())))
-                    .thenCompose(suggestions -> NameRoutes.readNames(
-                                    call,
-                                    suggestions.stream().map(Suggestion::author).collect(Collectors.toSet()))
+            record Listing(List<Suggestion> suggestions, Set<String> authors) {}
+            int contentBytes = version.chunks().size();
+            // The suggestions hold the decoded text.
+            long heldBytes = 2L * contentBytes;
+            return call.convert(contentBytes, () -> {
+                        List<Suggestion> suggestions = Suggestion.listSuggestions(new ChunkedDelta(version.chunks()));
+                        call.getJob()
+                                .growTo(heldBytes + (long) SuggestionListBody.SUGGESTION_BYTES * suggestions.size());
+                        return new Listing(
+                                suggestions,
+                                suggestions.stream().map(Suggestion::author).collect(Collectors.toSet()));
+                    })
+                    .thenCompose(listing -> NameRoutes.readNames(call, listing.authors())
                             .thenCompose(names -> call.convertInPieces(
-                                    byteCount,
-                                    () -> call.renderJson(byteCount, json -> {
-                                                json.writeNumberField("seq", version.seq());
-                                                writeSuggestions(json, suggestions, names);
-                                            })
+                                    contentBytes,
+                                    () -> call.renderResponse(
+                                                    heldBytes,
+                                                    "application/json",
+                                                    output -> SuggestionListBody.writeList(
+                                                            output, version.seq(), listing.suggestions(), names))
                                             .withHeader("Lattice-Generation", Long.toString(version.generation())))));
         });
     }
 
-    private static void writeSuggestions(JsonGenerator json, List<Suggestion> suggestions, Map<String, String> names)
-            throws IOException {
-        json.writeArrayFieldStart("suggestions");
-        for (Suggestion suggestion : suggestions) {
-            json.writeStartObject();
-            json.writeStringField("id", suggestion.id());
-            json.writeStringField("author", suggestion.author());
-            json.writeStringField("name", SuggestionMark.getAuthorName(suggestion.author(), names));
-            json.writeNumberField("start", suggestion.start());
-            json.writeNumberField("end", suggestion.end());
-            json.writeStringField("insertedText", suggestion.insertedText());
-            json.writeStringField("deletedText", suggestion.deletedText());
-            json.writePOJOField("formats", suggestion.formats());
-            json.writeEndObject();
-        }
-        json.writeEndArray();
-    }
-
     private static CompletableFuture<ApiResponse> resolveSuggestions(ApiCall call, Decision decision) {
-        return call.parseBody(SuggestionRoutes::parseSelection).thenCompose(selection -> {
-            byte[] request = new ByteWriter()
-                    .writeString(decision.name())
-                    .writeVarint(selection.seq)
-                    .writeList(List.copyOf(selection.ids), ByteWriter::writeString)
-                    .toByteArray();
-            return HistoryRoutes.readBaseVersion(call, selection.seq)
-                    .thenCompose(version -> call.convert(
-                            version.chunks().size(),
-                            () -> createEdit(call, decision, selection, new ChunkedDelta(version.chunks()))))
-                    .thenCompose(edit -> requireReadableValues(call, selection.seq, edit))
-                    .thenCompose(edit -> submitDerivedEdit(call, request, selection.seq, edit))
-                    .thenApply(HistoryRoutes::createSeqResponse);
-        });
+        return call.parseBody(body -> parseSelection(body, decision))
+                .thenCompose(selection -> HistoryRoutes.readBaseVersion(call, selection.seq)
+                        .thenCompose(version -> call.convert(
+                                version.chunks().size(),
+                                () -> createEdit(call, decision, selection, new ChunkedDelta(version.chunks()))))
+                        .thenCompose(edit -> requireReadableValues(call, selection.seq, edit))
+                        .thenCompose(edit -> call.convertInPieces(
+                                edit.getFormatBytes(), () -> ResolutionParts.splitEdit(selection.request, edit)))
+                        .thenCompose(parts -> parts.submitParts(call, selection.seq)))
+                .thenApply(HistoryRoutes::createSeqResponse);
     }
 
     /** For a suggester, all suggestions are its own. */
@@ -228,10 +227,10 @@ final class SuggestionRoutes {
         Predicate<String> isResolvable = id -> decision != Decision.WITHDRAW
                 || id.substring(id.indexOf(':') + 1).equals(user);
         return new SuggestionResolver(decision, selection.selectsAll ? isResolvable : selection.ids::contains)
-                .createEdit(content);
+                .createEdit(content, call.getCancellationMeter());
     }
 
-    private static Selection parseSelection(ByteChunks body) {
+    private static Selection parseSelection(ByteChunks body, Decision decision) {
         var selection = new Selection();
         Json.readObject(body, (name, parser) -> {
             switch (name) {
@@ -251,6 +250,11 @@ final class SuggestionRoutes {
         if (selection.seq == 0 || selection.selectsAll != selection.ids.isEmpty()) {
             throw Json.createMalformed("The body needs the field seq, and either all=true or at least one of ids");
         }
+        selection.request = new ByteWriter()
+                .writeString(decision.name())
+                .writeVarint(selection.seq)
+                .writeList(List.copyOf(selection.ids), ByteWriter::writeString)
+                .toByteArray();
         return selection;
     }
 }

@@ -110,12 +110,17 @@ public final class ByteChunks implements ByteSource {
                 if (chunk.length < CHUNK_BYTES / 2) {
                     appendBytes(chunk);
                 } else {
-                    closeChunk();
-                    chunks.add(chunk);
-                    size += chunk.length;
+                    appendShared(chunk);
                 }
             }
             return this;
+        }
+
+        /** Appends {@code chunk} without a copy. The caller must not change it. */
+        public void appendShared(byte[] chunk) {
+            closeChunk();
+            chunks.add(chunk);
+            size += chunk.length;
         }
 
         public int size() {

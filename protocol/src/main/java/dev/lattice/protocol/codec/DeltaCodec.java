@@ -220,17 +220,17 @@ public final class DeltaCodec {
         if (count == 0) {
             throw new MalformedDataException("An attribute list must not be empty");
         }
-        Attributes attributes = Attributes.NONE;
+        Attributes.Builder attributes = Attributes.NONE.toBuilder();
         String previousKey = "";
         for (int index = 0; index < count; index++) {
             String key = reader.readString();
-            attributes = attributes.with(key, readAttributeValue(reader));
+            attributes.put(key, readAttributeValue(reader));
             if (key.compareTo(previousKey) <= 0) {
                 throw new MalformedDataException("Attribute key=" + key + " must sort after key=" + previousKey);
             }
             previousKey = key;
         }
-        return attributes;
+        return attributes.build();
     }
 
     /** Skips one attribute, except for the bytes of a string value, and returns their count. */

@@ -171,16 +171,17 @@ public final class DeltaJson {
     }
 
     private static Attributes readAttributes(JsonParser parser, boolean isStrict) throws IOException {
-        Attributes attributes = Attributes.NONE;
+        Attributes.Builder builder = Attributes.NONE.toBuilder();
         if (parser.isExpectedStartObjectToken()) {
             var keys = new HashSet<String>();
             for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-                attributes = attributes.with(key, readAttributeValue(parser));
+                builder.put(key, readAttributeValue(parser));
                 if (!keys.add(key)) {
                     throw createInvalidDelta("Attribute key=" + key + " appears twice");
                 }
             }
         }
+        Attributes attributes = builder.build();
         boolean isObjectOrNull = parser.hasToken(JsonToken.END_OBJECT) || parser.hasToken(JsonToken.VALUE_NULL);
         if (attributes.isEmpty() && (isStrict || !isObjectOrNull)) {
             throw createInvalidDelta("Field \"attributes\" must be a non-empty object");

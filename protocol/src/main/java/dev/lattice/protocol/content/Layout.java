@@ -3,7 +3,6 @@ package dev.lattice.protocol.content;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.InvalidDeltaException;
-import dev.lattice.ot.Schema;
 import dev.lattice.ot.SuggestionMark;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +38,9 @@ public final class Layout {
     /** Of a line, a run, a cell, a bookmark or a note, with what refers to it. */
     private static final int OBJECT_BYTES = 120;
 
+    /** Between two calls of {@code reserveBytes}, with which a caller ends a pass whose result nobody awaits. */
+    private static final int LINES_PER_CALL = 1024;
+
     /** @param mark the attributes of its first mark */
     public record Note(String id, ObjectKind kind, String label, Attributes mark) {}
 
@@ -50,6 +52,7 @@ public final class Layout {
     /** Every pass holds the same tables, one at a time, so only the largest counts. */
     private long maxTableBytes;
 
+    private final Map<Integer, ReferencedLine> referencedLinesByIndex = new HashMap<>();
     private @Nullable Map<String, Note> notes;
     private @Nullable Map<String, Bookmark> bookmarks;
 
@@ -58,7 +61,7 @@ public final class Layout {
         this(content, byteCount -> {});
     }
 
-    /** @param reserveBytes gets each increase of the memory that the layout holds, and may throw */
+    /** @param reserveBytes gets each increase of the memory that the layout holds, and may throw. A pass calls it regularly, if only with 0 */
     public Layout(Iterable<Component> content, LongConsumer reserveBytes) {
         this.content = content;
         this.reserveBytes = reserveBytes;
@@ -90,6 +93,9 @@ public final class Layout {
             tableBytes[0] = 0;
         };
         Line.splitLines(content, line -> {
+            if (line.index() % LINES_PER_CALL == 0) {
+                reserveBytes.accept(0);
+            }
             if (!tableLines.isEmpty() && !isInSameTable(tableLines.get(0), line)) {
                 finishTable.run();
             }
@@ -198,39 +204,28 @@ public final class Layout {
     }
 
     private String formatReference(Attributes attributes, Bookmark bookmark, Line line) {
-        List<Component> runs = bookmark.line.runs().subList(bookmark.firstRun, bookmark.endRun);
         String form = attributes.getString("refForm");
         Label label = bookmark.line.label();
         return switch (form) {
             case "position" -> bookmark.line.index() <= line.index() ? "above" : "below";
-            case "text" ->
-                formatText(runs.stream()
-                        .filter(run -> !SuggestionMark.isDeleted(run.attributes()))
-                        .toList());
-            case "note" ->
-                runs.stream()
-                        .map(Component::attributes)
-                        .filter(mark -> ObjectKind.fromAttributes(mark).isNote())
-                        .findFirst()
-                        .flatMap(mark -> findObjectText(mark, line))
-                        .orElse("");
+            case "text" -> indexLine(bookmark.line).getText(bookmark.firstRun, bookmark.endRun);
+            case "note" -> {
+                int noteRun = indexLine(bookmark.line).findNoteRun(bookmark.firstRun);
+                yield noteRun < bookmark.endRun
+                        ? findObjectText(bookmark.line.runs().get(noteRun).attributes(), line)
+                                .orElse("")
+                        : "";
+            }
             default ->
                 label == null ? "" : label.formatReference(form, attributes.hasValue("refNumeric"), line.label());
         };
     }
 
-    private static String formatText(List<Component> runs) {
-        var text = new StringBuilder();
-        for (int index = 0; index < runs.size() && text.length() < MAX_REFERENCE_TEXT_LENGTH; index++) {
-            runs.get(index)
-                    .text()
-                    .chars()
-                    .filter(unit -> unit != Schema.OBJECT_CHARACTER)
-                    .limit(MAX_REFERENCE_TEXT_LENGTH - text.length())
-                    .forEach(unit -> text.append((char) unit));
-        }
-        boolean endsInPair = !text.isEmpty() && Character.isHighSurrogate(text.charAt(text.length() - 1));
-        return text.substring(0, text.length() - (endsInPair ? 1 : 0));
+    private ReferencedLine indexLine(Line line) {
+        return referencedLinesByIndex.computeIfAbsent(line.index(), index -> {
+            reserveBytes.accept(estimateBytes(line));
+            return new ReferencedLine(line.runs());
+        });
     }
 
     private static long estimateBytes(Line line) {

@@ -344,21 +344,22 @@ final class DocumentSequencer {
                         Feature.getMaxSchemaVersion(clusterLevel.getLevel()),
                         log.getCommittedHead().schemaVersion()));
         String user = submission.client().user();
-        EditPreparation.Result result = preparation.prepareEdit(
-                settings.maxInlineCost(),
-                Math.min(settings.maxInlineCost(), loopShares.getRemainingCost(user)),
-                cost -> loopShares.addCost(user, cost));
+        var meter = new EditMeter(Math.min(settings.maxInlineCost(), loopShares.getRemainingCost(user)));
+        EditPreparation.Result result = preparation.prepareEdit(settings.maxInlineCost(), meter);
+        loopShares.addCost(user, meter.getCost());
+        costSinceYield += meter.getCost();
         if (!(result instanceof EditPreparation.TooCostly)) {
             finishEdit(submission, client, result);
             return;
         }
         paused = true;
         EditPreparation backgroundPreparation = preparation.copyContent();
+        Job job = Objects.requireNonNullElseGet(submission.listener().findJob(), () -> Job.createUnmetered(user));
         log.getTasks()
                 .runInBackground(
-                        Job.createUnmetered(user),
+                        job,
                         TaskClass.SEQUENCING,
-                        () -> prepareCostlyEdit(backgroundPreparation),
+                        () -> prepareCostlyEdit(backgroundPreparation, job),
                         backgroundResult -> {
                             if (!canAppend()) {
                                 refuseForBacklog(submission);
@@ -367,16 +368,22 @@ final class DocumentSequencer {
                             } else {
                                 finishEdit(submission, client, backgroundResult);
                             }
-                            resumeQueue();
+                            resumeAfterCostlyEdit(user);
                         },
                         failure -> {
                             queue.releaseSubmission(submission).onFailure(failure);
-                            resumeQueue();
+                            resumeAfterCostlyEdit(user);
                         });
     }
 
-    private static EditPreparation.Result prepareCostlyEdit(EditPreparation preparation) {
-        EditPreparation.Result result = preparation.prepareEdit(MAX_BACKGROUND_COST, Long.MAX_VALUE, cost -> {});
+    /** Other users' edits go first, so they wait for one costly edit of {@code user}, and not for all that are queued. */
+    private void resumeAfterCostlyEdit(String user) {
+        queue.postponeSubmissions(user);
+        resumeQueue();
+    }
+
+    private static EditPreparation.Result prepareCostlyEdit(EditPreparation preparation, Job job) {
+        EditPreparation.Result result = preparation.prepareEdit(MAX_BACKGROUND_COST, new EditMeter(job));
         if (result instanceof EditPreparation.Accepted accepted) {
             accepted.content().createSnapshot().getChecksum();
         }
@@ -397,7 +404,6 @@ final class DocumentSequencer {
             recentEntries.addEntry(accepted.delta(), accepted.entry().length);
             updateClient(client, new ClientRecord(submission.clientSeq(), seq, null));
             clients.setBridge(client, accepted.bridge());
-            costSinceYield += accepted.cost();
             onGrowth.run();
             queue.releaseSubmission(submission).onAppended(seq);
         } else if (result instanceof EditPreparation.Invalid invalid) {

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.PendingEdit;
@@ -16,7 +17,6 @@ import dev.lattice.store.BufferedDocument;
 import dev.lattice.store.ClientKey;
 import dev.lattice.store.ClientRecord;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +35,8 @@ record EditPreparation(
     /** One rope operation takes about as long as transforming this many components. */
     private static final int ROPE_COST_PER_COMPONENT = 32;
 
-    private static final int FORMATTED_LENGTH_PER_COST = 4;
-
-    private static final int COST_PER_FORMATTED_RUN = 10;
-
-    /** Each change, which is about two components, copies the runs of one leaf of the rope. */
-    private static final int MAX_LEAF_RUN_COUNT = 1024;
-
-    /** A retain, an insert and a delete. */
-    private static final int MAX_KEYSTROKE_COMPONENT_COUNT = 3;
+    /** A transformation compares and copies the attributes of a retain, and this many take as long as the retain itself. */
+    private static final int ATTRIBUTES_PER_COST = 8;
 
     sealed interface Result {}
 
@@ -54,8 +47,7 @@ record EditPreparation(
             Declaration declaration,
             boolean isTrimmed,
             BufferedDocument content,
-            Bridge bridge,
-            long cost)
+            Bridge bridge)
             implements Result {}
 
     record Invalid(ClientRecord.Rejection rejection) implements Result {}
@@ -73,29 +65,22 @@ record EditPreparation(
     }
 
     /**
-     * Gives up before any long work if that would cost more than {@code maxCost}.
+     * Gives up before a transformation that would cost more than {@code maxCost}, and as soon as {@code meter} is exhausted.
      *
-     * @param maxApplyCost the limit for decoding the edit and applying it, which includes the runs that it rewrites
-     * @param onApply gets that cost first, because an edit can be found invalid after all of the work
+     * @param meter gets the work of decoding, checking and applying the edit as it is done, also for an edit that proves invalid
      */
-    Result prepareEdit(long maxCost, long maxApplyCost, LongConsumer onApply) {
-        if (submission.delta().length + submission.declaration().length > Math.min(maxCost, maxApplyCost)) {
-            return new TooCostly();
-        }
+    Result prepareEdit(long maxCost, EditMeter meter) {
         try {
+            meter.addCost((long) submission.delta().length + submission.declaration().length);
             Delta edit = Edits.decodeEdit(submission.delta());
             Schema.validateVersion(edit.getSchemaVersion(), maxSchemaVersion);
-            long sizeCost = estimateSizeCost(edit);
-            if (sizeCost + estimateTransformCost(edit) > maxCost) {
+            meter.addCost((long) edit.getComponentCount() * ROPE_COST_PER_COMPONENT);
+            if (meter.getCost() + estimateTransformCost(edit) > maxCost) {
                 return new TooCostly();
             }
-            long applyCost = sizeCost + estimateRunCost(edit);
-            if (applyCost > maxApplyCost) {
-                onApply.accept(submission.delta().length);
-                return new TooCostly();
-            }
-            onApply.accept(applyCost);
-            return transformAndApply(edit, applyCost);
+            return transformAndApply(edit, meter);
+        } catch (EditMeter.ExhaustedException exception) {
+            return new TooCostly();
         } catch (InvalidDeltaException exception) {
             return new Invalid(Edits.createRejection(exception));
         } catch (MalformedDataException exception) {
@@ -104,7 +89,7 @@ record EditPreparation(
         }
     }
 
-    private Result transformAndApply(Delta edit, long cost) {
+    private Result transformAndApply(Delta edit, EditMeter meter) {
         Declaration declaration = submission.decodeDeclaration();
         if (declaration.screenSeq() > submission.baseSeq()) {
             throw new MalformedDataException(
@@ -116,12 +101,17 @@ record EditPreparation(
                 ? new Bridge(submission.baseSeq(), List.of(pendingEdit))
                 : bridge.addEdit(submission.baseSeq(), pendingEdit, recentEntries);
         Delta delta = newBridge.transformToHead(recentEntries);
+        if (delta.getComponentCount() > edit.getComponentCount()) {
+            // Each part of a split retain repeats its attributes.
+            Schema.validateEdit(delta);
+            meter.addCost(delta.getFormatBytes() + (long) delta.getComponentCount() * ROPE_COST_PER_COMPONENT);
+        }
         ClientKey client = submission.client();
         if (submission.listener().isSuggester()) {
             Schema.validateBounds(delta, content.getLength());
-            SuggesterRules.validateEdit(delta, content, client.user());
+            SuggesterRules.validateEdit(delta, content, client.user(), meter);
         }
-        content.apply(delta);
+        content.apply(delta, meter);
         var entry = new Entry(
                 client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
         Declaration logged = declaration.toLogged(
@@ -132,8 +122,7 @@ record EditPreparation(
                 logged,
                 isTrimmedByClient || !changesEqualLength(edit, delta),
                 content,
-                newBridge,
-                cost);
+                newBridge);
     }
 
     private static boolean mayDifferFromOutline(Delta edit, byte @Nullable [] outline) {
@@ -155,33 +144,27 @@ record EditPreparation(
 
     private long estimateTransformCost(Delta edit) {
         int componentCount = edit.getComponentCount();
-        return bridge == null
-                ? recentEntries.estimateEditCost(submission.baseSeq(), componentCount)
-                : bridge.estimateCost(componentCount, recentEntries);
+        int attributeCount = countRetainedAttributes(edit);
+        long cost;
+        if (bridge == null) {
+            cost = recentEntries.estimateEditCost(submission.baseSeq(), componentCount);
+        } else {
+            cost = bridge.estimateCost(componentCount, recentEntries);
+            for (PendingEdit earlier : bridge.edits()) {
+                attributeCount = Math.max(attributeCount, countRetainedAttributes(earlier.delta()));
+            }
+        }
+        return cost * (1 + attributeCount / ATTRIBUTES_PER_COST);
     }
 
-    /**
-     * Returns a bound for the existing runs that {@code edit} rewrites. It ignores the edit's indexes, which its transformation may
-     * move anywhere.
-     */
-    private long estimateRunCost(Delta edit) {
-        int formattedLength = edit.getFormattedLength();
-        if (submission.listener().isSuggester()) {
-            // The rules read each deleted run.
-            formattedLength += edit.getInsertedLength() - edit.getLengthChange();
-        }
-        if (formattedLength == 0 && edit.getComponentCount() <= MAX_KEYSTROKE_COMPONENT_COUNT) {
-            return 0;
-        }
-        long runCount = content.getFormatBytes() / Schema.FORMAT_BYTES_PER_RUN;
-        return COST_PER_FORMATTED_RUN * Math.min(formattedLength, runCount)
-                + edit.getComponentCount() * Math.min(MAX_LEAF_RUN_COUNT, runCount) / 2;
-    }
-
-    private long estimateSizeCost(Delta edit) {
-        return submission.delta().length
-                + submission.declaration().length
-                + (long) edit.getComponentCount() * ROPE_COST_PER_COMPONENT
-                + Math.min(edit.getFormattedLength(), content.getLength()) / FORMATTED_LENGTH_PER_COST;
+    /** Returns the most attributes that one retain of {@code edit} has. */
+    private static int countRetainedAttributes(Delta edit) {
+        return edit.getFormattedLength() == 0
+                ? 0
+                : edit.getComponents().stream()
+                        .filter(Component::isRetain)
+                        .mapToInt(retain -> retain.attributes().size())
+                        .max()
+                        .orElse(0);
     }
 }

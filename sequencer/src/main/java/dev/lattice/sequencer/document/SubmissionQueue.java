@@ -6,6 +6,7 @@ import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.store.ClientKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +62,16 @@ final class SubmissionQueue {
         for (int index = polledSubmissions.size() - 1; index >= 0; index--) {
             submissions.addFirst(polledSubmissions.get(index));
         }
+    }
+
+    /** Moves the queued submissions of {@code user} behind all others. Each client's keep their order. */
+    void postponeSubmissions(String user) {
+        List<Submission> postponed = new ArrayList<>();
+        for (int count = submissions.size(); count > 0; count--) {
+            Submission submission = submissions.remove();
+            (submission.client().user().equals(user) ? postponed : submissions).add(submission);
+        }
+        submissions.addAll(postponed);
     }
 
     /** Ends the accounting of a polled submission, and returns the listener that must be told its outcome. */
