@@ -9,7 +9,7 @@ import {
   SEEN_DELAY_MILLIS,
   waitUntilSeen,
 } from "./support/live-copies.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug, testOpenBug } from "./support/scenario.js";
 
 // In the control, the suggested format is bold.
 testOpenBug(
@@ -206,7 +206,7 @@ testOpenBug(
 );
 
 // In the control, each user has another clientId.
-testOpenBug("sdk-8: two users' suggestions with one clientId stay apart", async ({ api, createCaller, isControl }) => {
+testFixedBug("sdk-8: two users' suggestions with one clientId stay apart", async ({ api, createCaller, isControl }) => {
   const suggestEdit = (sub: string, baseSeq: number, ops: Op[]) =>
     createCaller({ sub, role: "suggester" }).saveEdit("deal", baseSeq, ops, {
       clientId: isControl ? `backend-${sub}` : "backend",
@@ -222,7 +222,7 @@ testOpenBug("sdk-8: two users' suggestions with one clientId stay apart", async 
 });
 
 // In the control, the suggestion has no conflictId.
-testOpenBug(
+testFixedBug(
   "sdk-9: a conflict outlasts a suggested choice that is rejected",
   async ({ api, createCaller, isControl }) => {
     await api.requireSuccess("PUT", "deal", { text: "Pay 250 now.\n" });
