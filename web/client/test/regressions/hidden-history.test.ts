@@ -1,8 +1,8 @@
 import { type Caller } from "./support/caller.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug } from "./support/scenario.js";
 
 // In the control, the threads are on the first permitted version.
-testOpenBug(
+testFixedBug(
   "access-1: a thread on a hidden version confirms no guess of its text",
   async ({ createCaller, isControl }) => {
     const HIDDEN_TEXT = "We would accept USD 4,100,000 if pressed. ";
@@ -74,57 +74,60 @@ testOpenBug(
 );
 
 // In the control, the threads are on the first permitted version.
-testOpenBug("features-16: a thread that ends in hidden text confirms no guess", async ({ createCaller, isControl }) => {
-  const VISIBLE_TEXT = "The price is 100 million";
-  const NOTE = " (we would take 80)";
-  const ALPHABET = " ()0123456789abcdefghijklmnopqrstuvwxyz".split("");
-  const ann = createCaller({ sub: "ann" });
-  const failures: string[] = [];
-  for (const role of ["editor", "suggester"]) {
-    const id = `deal-${role}`;
-    const sam = createCaller({ sub: "sam", role, side: "Seller", historyFrom: 2 });
-    const suggest = role === "suggester";
-    await ann.requireSuccess("PUT", id, { text: `${VISIBLE_TEXT}${NOTE}.\nEnglish law governs this agreement.\n` });
-    await ann.saveEdit(id, 1, [{ retain: VISIBLE_TEXT.length }, { delete: NOTE.length }]);
-    if ((await sam.sendRequest("GET", `${id}?seq=1`)).status !== 403)
-      throw new Error("The token with historyFrom=2 can read seq=1");
+testFixedBug(
+  "features-16: a thread that ends in hidden text confirms no guess",
+  async ({ createCaller, isControl }) => {
+    const VISIBLE_TEXT = "The price is 100 million";
+    const NOTE = " (we would take 80)";
+    const ALPHABET = " ()0123456789abcdefghijklmnopqrstuvwxyz".split("");
+    const ann = createCaller({ sub: "ann" });
+    const failures: string[] = [];
+    for (const role of ["editor", "suggester"]) {
+      const id = `deal-${role}`;
+      const sam = createCaller({ sub: "sam", role, side: "Seller", historyFrom: 2 });
+      const suggest = role === "suggester";
+      await ann.requireSuccess("PUT", id, { text: `${VISIBLE_TEXT}${NOTE}.\nEnglish law governs this agreement.\n` });
+      await ann.saveEdit(id, 1, [{ retain: VISIBLE_TEXT.length }, { delete: NOTE.length }]);
+      if ((await sam.sendRequest("GET", `${id}?seq=1`)).status !== 403)
+        throw new Error("The token with historyFrom=2 can read seq=1");
 
-    // The visible text beside the note must be deleted. A suggester needs an acceptance for that.
-    const seq = await sam.saveEdit(id, 2, [{ delete: VISIBLE_TEXT.length }], { suggest });
-    if (suggest) await ann.requireSuccess("POST", `${id}/suggestions/accept`, { seq, all: true });
-    let revealed = "";
-    while (revealed.length < NOTE.length) {
-      const end = VISIBLE_TEXT.length + revealed.length + 1;
-      const thread = await sam.sendRequest("POST", `${id}/comments`, {
-        seq: isControl ? 2 : 1,
-        start: 0,
-        end,
-        text: "Note",
-        private: true,
-      });
-      if (thread.status !== 201) break;
-      // The owner searches only an edit that is concurrent with another, so each has baseSeq=2.
-      await sam.saveEdit(
-        id,
-        2,
-        [{ insert: ALPHABET.map((character) => `${VISIBLE_TEXT}${revealed}${character}|`).join("") }],
-        { suggest },
-      );
-      const range = (await sam.requireSuccess("GET", `${id}/comments`)).comments.find(
-        (listed) => listed.id === thread.json.id,
-      )!;
-      const { text } = await sam.readDocument(id);
-      if (range.end - range.start !== end) break;
-      revealed += text.charAt(range.end - 1);
+      // The visible text beside the note must be deleted. A suggester needs an acceptance for that.
+      const seq = await sam.saveEdit(id, 2, [{ delete: VISIBLE_TEXT.length }], { suggest });
+      if (suggest) await ann.requireSuccess("POST", `${id}/suggestions/accept`, { seq, all: true });
+      let revealed = "";
+      while (revealed.length < NOTE.length) {
+        const end = VISIBLE_TEXT.length + revealed.length + 1;
+        const thread = await sam.sendRequest("POST", `${id}/comments`, {
+          seq: isControl ? 2 : 1,
+          start: 0,
+          end,
+          text: "Note",
+          private: true,
+        });
+        if (thread.status !== 201) break;
+        // The owner searches only an edit that is concurrent with another, so each has baseSeq=2.
+        await sam.saveEdit(
+          id,
+          2,
+          [{ insert: ALPHABET.map((character) => `${VISIBLE_TEXT}${revealed}${character}|`).join("") }],
+          { suggest },
+        );
+        const range = (await sam.requireSuccess("GET", `${id}/comments`)).comments.find(
+          (listed) => listed.id === thread.json.id,
+        )!;
+        const { text } = await sam.readDocument(id);
+        if (range.end - range.start !== end) break;
+        revealed += text.charAt(range.end - 1);
+      }
+      if (revealed.length > 1 && NOTE.startsWith(revealed))
+        failures.push(`role=${role} with historyFrom=2 read the text that seq=2 deleted: "${revealed}"`);
     }
-    if (revealed.length > 1 && NOTE.startsWith(revealed))
-      failures.push(`role=${role} with historyFrom=2 read the text that seq=2 deleted: "${revealed}"`);
-  }
-  return failures;
-});
+    return failures;
+  },
+);
 
 // In the control, no guess is correct.
-testOpenBug(
+testFixedBug(
   "access-12: a suggestion's status confirms no guess of a removed link",
   async ({ createCaller, isControl }) => {
     const createLink = (number: number) => `https://dataroom.example/bids/${number}`;
@@ -150,28 +153,31 @@ testOpenBug(
 );
 
 // In the control, that user has not written.
-testOpenBug("access-13: a forged mark names no author from before historyFrom", async ({ createCaller, isControl }) => {
-  const alice = createCaller({ sub: "alice" });
-  const adviser = createCaller({ sub: "user-17", name: "Ivy Cole, insolvency counsel" });
-  await alice.requireSuccess("PUT", "deal", { text: "Terms." });
-  await (isControl ? alice : adviser).saveEdit("deal", 1, [{ insert: "Final " }]);
-  const historyFrom = await alice.saveEdit("deal", 2, [{ insert: "1. " }]);
-  const sam = createCaller({ sub: "sam", role: "editor", historyFrom });
-  if (JSON.stringify(await sam.requireSuccess("GET", "deal/authors")).includes("Ivy"))
-    throw new Error("GET /authors has the hidden author");
-  await sam.sendEdit(
-    "deal",
-    historyFrom,
-    Array.from({ length: 100 }, (_, number) => ({ insert: "x", attributes: { ins: `a:user-${number}` } })),
-  );
-  const { suggestions } = await sam.requireSuccess("GET", "deal/suggestions");
-  return suggestions
-    .filter(({ author, name }) => name !== author)
-    .map(({ author, name }) => `GET /suggestions shows that ${author} is an earlier author, named "${name}"`);
-});
+testFixedBug(
+  "access-13: a forged mark names no author from before historyFrom",
+  async ({ createCaller, isControl }) => {
+    const alice = createCaller({ sub: "alice" });
+    const adviser = createCaller({ sub: "user-17", name: "Ivy Cole, insolvency counsel" });
+    await alice.requireSuccess("PUT", "deal", { text: "Terms." });
+    await (isControl ? alice : adviser).saveEdit("deal", 1, [{ insert: "Final " }]);
+    const historyFrom = await alice.saveEdit("deal", 2, [{ insert: "1. " }]);
+    const sam = createCaller({ sub: "sam", role: "editor", historyFrom });
+    if (JSON.stringify(await sam.requireSuccess("GET", "deal/authors")).includes("Ivy"))
+      throw new Error("GET /authors has the hidden author");
+    await sam.sendEdit(
+      "deal",
+      historyFrom,
+      Array.from({ length: 100 }, (_, number) => ({ insert: "x", attributes: { ins: `a:user-${number}` } })),
+    );
+    const { suggestions } = await sam.requireSuccess("GET", "deal/suggestions");
+    return suggestions
+      .filter(({ author, name }) => name !== author)
+      .map(({ author, name }) => `GET /suggestions shows that ${author} is an earlier author, named "${name}"`);
+  },
+);
 
 // In the control, the tag names the current version.
-testOpenBug(
+testFixedBug(
   "assumptions-1: the tag of a future version gets no 304, and so no resume token",
   async ({ api, createCaller, isControl }) => {
     await api.requireSuccess("PUT", "deal", { text: "The price is open." });

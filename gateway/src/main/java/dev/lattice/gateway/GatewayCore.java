@@ -74,6 +74,7 @@ public final class GatewayCore {
                 new ClientRoutes(router, health, identity, loop::getRandom),
                 health.getBatchDelay(),
                 environment.budget(),
+                environment.maskQueue(),
                 uploads,
                 latency));
         operatorMessages = new OperatorMessages(

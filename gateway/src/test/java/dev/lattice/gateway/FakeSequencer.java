@@ -215,7 +215,7 @@ public final class FakeSequencer {
             page.add(log.entries.get((int) index));
             byteCount += log.entries.get((int) index).length;
         }
-        return new DocumentResponse.Entries(log.generation, read.afterSeq() + 1, page);
+        return new DocumentResponse.Entries(log.generation, Math.min(read.afterSeq(), log.entries.size()) + 1, page);
     }
 
     private DocumentResponse submitEdit(String documentId, FakeStore.Log log, DocumentRequest.SubmitEdit edit) {

@@ -16,7 +16,9 @@ import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.NodeAddress;
+import dev.lattice.runtime.budget.FairQueue;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.testkit.SimulatedNetwork;
 import dev.lattice.testkit.SimulatedProcess;
 import dev.lattice.testkit.Simulation;
@@ -46,6 +48,7 @@ final class GatewayFixture {
     /** As with a heap of 256 MiB. */
     final MemoryBudget budget = new MemoryBudget(96 << 20);
 
+    final FairQueue maskPermits = new FairQueue(2, 1);
     final MeterRegistry registry = new SimpleMeterRegistry();
     private final Map<String, Grant> grants = new HashMap<>();
     private int clientCount;
@@ -89,6 +92,7 @@ final class GatewayFixture {
                         gatewayProcess,
                         network.attachProcess(gatewayProcess),
                         gatewayProcess.createExecutor(),
+                        new TaskQueue(gatewayProcess, gatewayProcess.createExecutor(), maskPermits),
                         new GatewayMetrics(registry),
                         budget,
                         new UploadStore(budget)),

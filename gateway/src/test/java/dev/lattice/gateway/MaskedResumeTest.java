@@ -16,12 +16,14 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.runtime.budget.FairQueue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -264,6 +266,54 @@ class MaskedResumeTest {
 
         assertThat(clients).allMatch(client -> readFirstText(client).equals("secret"));
         assertThat(fixture.first.requests).singleElement().isInstanceOf(DocumentRequest.ReadEntries.class);
+    }
+
+    @Test
+    void masksMoreThanAFewEntriesOffTheEventLoop() {
+        storeLargeEdits(1);
+        List<FairQueue.Ticket> tickets = Stream.of("a", "b")
+                .map(user ->
+                        fixture.maskPermits.requestPermit(fixture.gatewayProcess, user, ticket -> {}, refusal -> {}))
+                .toList();
+        FakeConnection resumed = resume(createToken(Role.VIEWER, false), false);
+        assertThat(resumed.received.entries).isEmpty();
+
+        tickets.forEach(FairQueue.Ticket::release);
+        fixture.runMillis(50);
+
+        assertThat(readFirstText(resumed)).isEqualTo("*".repeat(60_000));
+    }
+
+    @Test
+    void usersTakeTurnsAndReadersThatLeaveStopTheirMasks() {
+        ServerMessage.Opened otherOpened = fixture.openEditor("sam").received.getLast(ServerMessage.Opened.class);
+        storeLargeEdits(10);
+        String token = createToken(Role.VIEWER, false);
+        List<FakeConnection> crowd = IntStream.range(0, 100)
+                .mapToObj(index -> fixture.startOpen(token, opened.generation(), 1, opened.resumeToken(), false))
+                .toList();
+        fixture.runMillis(50);
+        long nowMillis = fixture.gatewayProcess.getWallClockMillis();
+        String otherToken = fixture.createToken(
+                new Grant("sam", "Sam", DOCUMENT, Role.VIEWER, false, Long.MAX_VALUE, nowMillis, 0));
+
+        FakeConnection other = fixture.startOpen(otherToken, opened.generation(), 1, otherOpened.resumeToken(), false);
+        fixture.runMillis(100);
+
+        assertThat(other.received.getSeq()).isEqualTo(21);
+        assertThat(crowd).allMatch(connection -> connection.received.getSeq() < 21);
+        crowd.forEach(FakeConnection::disconnect);
+        fixture.runMillis(200);
+        assertThat(fixture.maskPermits.getWaitingCount()).isZero();
+        assertThat(fixture.budget.getUsedBytes()).isZero();
+    }
+
+    private void storeLargeEdits(int pairCount) {
+        for (int count = 0; count < pairCount; count++) {
+            fixture.first.commitInsert(DOCUMENT, "s".repeat(60_000));
+            fixture.first.commitEdit(DOCUMENT, Delta.deleteAt(0, 60_000));
+        }
+        fixture.runMillis(3_000);
     }
 
     private void typeAndDelete(String author) {

@@ -17,7 +17,6 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -29,8 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -268,22 +265,14 @@ class HistoryFromTest {
         private int recordAnswer(String label, String method, String subpath, String body) throws IOException {
             ApiResponse response = gateway.sendRequest(SAM, method, PATH + subpath, body);
             byte[] bytes = response.body().joinChunks();
-            String text = subpath.contains("docx") ? readArchive(bytes) : new String(bytes, StandardCharsets.UTF_8);
+            String text = subpath.contains("docx")
+                    ? AnswerText.readArchive(bytes)
+                    : new String(bytes, StandardCharsets.UTF_8);
             answers.put(
                     label + method + " " + subpath,
                     response.status() + " " + new TreeMap<>(response.headers()) + " "
                             + text.replaceAll("\"time\":\\d+|(?<=\"comments\":\\[\\{)\"id\":\"[^\"]+\"", ""));
             return response.status();
-        }
-
-        private static String readArchive(byte[] bytes) throws IOException {
-            var text = new StringBuilder();
-            try (var archive = new ZipInputStream(new ByteArrayInputStream(bytes))) {
-                for (ZipEntry file = archive.getNextEntry(); file != null; file = archive.getNextEntry()) {
-                    text.append(file.getName()).append(new String(archive.readAllBytes(), StandardCharsets.UTF_8));
-                }
-            }
-            return text.toString();
         }
 
         /** Omits what depends on the simulated delays: heartbeats, the token's remaining time, and comments, which have times and random IDs. */

@@ -13,6 +13,7 @@ import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.ConversionQueues;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.stream.ClientConnection;
+import dev.lattice.gateway.stream.ConnectionListener;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
@@ -20,7 +21,9 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.budget.FairQueue;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.simulation.check.CommitCheck;
 import dev.lattice.simulation.cluster.Host;
 import dev.lattice.simulation.cluster.SimulatedCluster;
@@ -34,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway in a simulated cluster without faults, whose HTTP API and streams a test calls with any claims. */
 final class ScriptedGateway {
@@ -51,6 +55,7 @@ final class ScriptedGateway {
     /** The gateway's end of a stream. */
     static final class Connection implements ClientConnection {
         final List<ServerMessage> messages = new ArrayList<>();
+        private @Nullable ConnectionListener listener;
 
         @Override
         public void send(byte[] frame) {
@@ -84,6 +89,7 @@ final class ScriptedGateway {
                         process,
                         cluster.getNetwork().attachProcess(process),
                         process.createExecutor(),
+                        new TaskQueue(process, process.createExecutor(), new FairQueue(2, 1)),
                         new GatewayMetrics(context.getMetrics()),
                         budget,
                         new UploadStore(budget)),
@@ -109,9 +115,20 @@ final class ScriptedGateway {
 
     /** {@code target} is a path with its query. */
     ApiResponse sendRequest(Grant grant, String method, String target, String body) {
+        return sendRequest(grant, method, target, Map.of(), body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    ApiResponse sendRequest(Grant grant, String method, String target, Map<String, String> headers, byte[] bytes) {
         var uri = new QueryStringDecoder(target);
-        var request = new ApiRequest(method, uri.path(), uri.parameters(), "Bearer " + issueToken(grant));
-        byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+        var request = new ApiRequest(
+                method,
+                uri.path(),
+                uri.parameters(),
+                "Bearer " + issueToken(grant),
+                headers.get("Idempotency-Key"),
+                headers.get("Content-Type"),
+                headers.get("If-Match"),
+                headers.get("If-None-Match"));
         List<ApiResponse> responses = new ArrayList<>();
         var job = budget.startJob(grant.user(), bytes.length);
         process.execute(() -> api.admitRequest(
@@ -129,14 +146,30 @@ final class ScriptedGateway {
 
     /** Opens the document if {@code generation} is 0, and otherwise resumes it from {@code seq}. */
     Connection openStream(Grant grant, long generation, long seq, byte[] resumeToken) {
+        return openStream(new ClientMessage.Open(1, issueToken(grant), "tab", generation, seq, resumeToken, false));
+    }
+
+    Connection openStream(ClientMessage.Open open) {
         var connection = new Connection();
-        var open = new ClientMessage.Open(1, issueToken(grant), "tab", generation, seq, resumeToken, false);
-        process.execute(() -> core.acceptConnection(DOCUMENT_ID, connection).onMessage(new ByteReader(open.toBytes())));
-        runFor(Duration.ofSeconds(1));
+        process.execute(() -> connection.listener = core.acceptConnection(DOCUMENT_ID, connection));
+        sendMessage(connection, open);
         return connection;
     }
 
-    private String issueToken(Grant grant) {
+    void sendMessage(Connection connection, ClientMessage message) {
+        process.execute(() -> Objects.requireNonNull(connection.listener).onMessage(new ByteReader(message.toBytes())));
+        runFor(Duration.ofSeconds(1));
+    }
+
+    void closeStream(Connection connection) {
+        process.execute(() -> Objects.requireNonNull(connection.listener).onClose());
+    }
+
+    long getWallClockMillis() {
+        return core.getWallClockMillis();
+    }
+
+    String issueToken(Grant grant) {
         String token = "token-" + grantsByToken.size();
         grantsByToken.put(token, grant);
         return token;

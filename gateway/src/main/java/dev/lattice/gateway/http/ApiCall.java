@@ -37,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** An authorized request, with what its handler needs. Its futures complete on the event loop. */
@@ -68,7 +69,9 @@ public final class ApiCall {
     private final Job job;
     private final Optional<EntityTag> requiredVersion;
     private final Map<String, String> auditParameters;
+    private final VersionAccess versions;
 
+    @SuppressWarnings("NullAway") // VersionAccess reads only the grant of this call.
     ApiCall(
             GatewayCore core,
             ConversionQueues conversions,
@@ -94,6 +97,7 @@ public final class ApiCall {
         this.idempotencyKey = Objects.requireNonNullElse(request.idempotencyKey(), "");
         this.body = body;
         this.job = job;
+        this.versions = new VersionAccess(this, unchecked -> sendRequest(addGeneration(unchecked), () -> false));
         this.requiredVersion = EntityTag.parseIfMatch(request.ifMatch());
         if (requiredVersion.isPresent() && !request.method().equals("GET")) {
             requireFeature(Feature.CONDITIONAL_WRITES);
@@ -111,6 +115,10 @@ public final class ApiCall {
     /** Adds a value of the body to the call's audit record. */
     void addAuditParameter(String name, String value) {
         auditParameters.put(name, value);
+    }
+
+    VersionAccess getVersions() {
+        return versions;
     }
 
     Job getJob() {
@@ -162,6 +170,19 @@ public final class ApiCall {
                 .toByteArray());
         digest.update(parsedBody);
         return RequestKey.readFrom(new ByteReader(digest.digest()));
+    }
+
+    /** Returns a number that a repetition of this call shares. It may become public, so it depends on neither the user nor the body. */
+    long createNonce() {
+        if (!hasIdempotencyKey()) {
+            return random.nextLong();
+        }
+        byte[] request = new ByteWriter()
+                .writeString(idempotencyKey)
+                .writeString(head.path())
+                .writeString(new TreeMap<>(query).toString())
+                .toByteArray();
+        return new ByteReader(Sha256.createDigest().digest(request)).readInt64();
     }
 
     String issueResumeToken(long generation, long seq) {
@@ -300,7 +321,7 @@ public final class ApiCall {
     /** Sends {@code request} to the document's owner. A failure response fails the future with a {@link RefusalException}. */
     public <T extends DocumentResponse> CompletableFuture<T> requestOwner(
             DocumentRequest request, Class<T> responseType) {
-        return sendRequest(addGeneration(request), () -> false, responseType);
+        return sendAuthorized(request, this::addGeneration, () -> false, responseType);
     }
 
     /** Like {@link #requestOwner}, for a step of a write. All of its attempts have one outcome. */
@@ -309,9 +330,11 @@ public final class ApiCall {
         if (request instanceof DocumentRequest.SubmitEdit && !hasIdempotencyKey()) {
             return requestOwner(request, responseType);
         }
-        byte[] encoded = addGeneration(request).toBytes();
-        return sendRequest(
-                new DocumentRequest.Keyed(createRequestKey(request.getType(), encodeBodyValues(request)), encoded),
+        RequestKey key = createRequestKey(request.getType(), encodeBodyValues(request));
+        return sendAuthorized(
+                request,
+                authorized ->
+                        new DocumentRequest.Keyed(key, addGeneration(authorized).toBytes()),
                 () -> false,
                 responseType);
     }
@@ -373,11 +396,22 @@ public final class ApiCall {
     /** Like {@link #requestOwner}, but repeats the request for several seconds while the owner is overloaded. */
     <T extends DocumentResponse> CompletableFuture<T> requestBusyOwner(DocumentRequest request, Class<T> responseType) {
         long deadlineMillis = clock.getAsLong() + BUSY_TIMEOUT_MILLIS;
-        return sendRequest(addGeneration(request), () -> clock.getAsLong() < deadlineMillis, responseType);
+        return sendAuthorized(request, this::addGeneration, () -> clock.getAsLong() < deadlineMillis, responseType);
     }
 
-    private <T> CompletableFuture<T> sendRequest(
-            DocumentRequest request, BooleanSupplier repeatsIfBusy, Class<T> responseType) {
+    private <T> CompletableFuture<T> sendAuthorized(
+            DocumentRequest request,
+            UnaryOperator<DocumentRequest> wrapRequest,
+            BooleanSupplier repeatsIfBusy,
+            Class<T> responseType) {
+        return sendRequest(wrapRequest.apply(versions.authorizeRequest(request)), repeatsIfBusy)
+                .thenApply(response -> {
+                    versions.recordAnswer(request, response);
+                    return responseType.cast(response);
+                });
+    }
+
+    private CompletableFuture<DocumentResponse> sendRequest(DocumentRequest request, BooleanSupplier repeatsIfBusy) {
         var result = new CompletableFuture<DocumentResponse>();
         requests.send(job, getDocumentId(), request, repeatsIfBusy, result::complete);
         return result.thenApply(response -> {
@@ -386,7 +420,7 @@ public final class ApiCall {
                         ? EntityTag.createMismatch()
                         : new RefusalException(failure);
             }
-            return responseType.cast(response);
+            return response;
         });
     }
 }

@@ -99,7 +99,9 @@ final class CommentRoutes {
                 throw new RefusalException(
                         ErrorCode.FORBIDDEN, "A private comment requires a token with the claim side");
             }
-            return answerChange(call, addition);
+            return call.getVersions()
+                    .confirmBase(addition.seq())
+                    .thenCompose(confirmed -> answerChange(call, addition));
         });
     }
 

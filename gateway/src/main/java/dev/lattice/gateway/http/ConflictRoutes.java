@@ -57,11 +57,7 @@ final class ConflictRoutes {
         if (call.getQueryFlag("all")) {
             call.getGrant().requireVersion(1);
         }
-        // Other users' wordings hold deleted text.
-        var request = new DocumentRequest.ListConflicts(
-                call.getGrant().canReadHistory() ? "" : call.getGrant().user(),
-                call.getGrant().getFirstAttributedSeq());
-        return call.requestOwner(request, DocumentResponse.Conflicts.class)
+        return call.requestOwner(new DocumentRequest.ListConflicts(""), DocumentResponse.Conflicts.class)
                 .thenCompose(list -> call.convert(
                         list.estimateBytes(),
                         () -> call.renderJson(list.estimateBytes(), json -> {

@@ -1,7 +1,6 @@
 package dev.lattice.gateway.http;
 
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.Sha256;
@@ -17,9 +16,6 @@ import java.util.stream.IntStream;
 final class ContentUpload {
     /** The parts in flight, which is the most that an edit of another document can wait behind. */
     private static final int WINDOW_PART_COUNT = 2;
-
-    /** The owner compares the whole content itself. */
-    private static final int MAX_HASHED_BYTES = 16 << 10;
 
     private final ApiCall call;
     private final ByteChunks content;
@@ -42,21 +38,21 @@ final class ContentUpload {
                         new DocumentRequest.Create(
                                 call.getGrant().user(),
                                 content.joinChunks(),
-                                drawCreationId(call, content),
+                                drawCreationId(call),
                                 call.getAuthorName()),
                         Committed.class)
                 : call.convertInPieces(content.size(), () -> new ContentUpload(call, content))
                         .thenCompose(ContentUpload::uploadParts);
     }
 
-    private static long drawCreationId(ApiCall call, ByteChunks content) {
-        RequestKey key = call.createRequestKey(DocumentRequest.Create.TYPE, content.copyRange(0, MAX_HASHED_BYTES));
-        return Math.max(1, key.highBits() >>> Integer.SIZE);
+    /** Every reader gets it, in the generation. The owner compares the user and the content itself. */
+    private static long drawCreationId(ApiCall call) {
+        return Math.max(1, call.createNonce() >>> Integer.SIZE);
     }
 
     private CompletableFuture<Committed> uploadParts() {
         var completion = new DocumentRequest.CreateFromParts(
-                call.getGrant().user(), staged, drawCreationId(call, content), call.getAuthorName());
+                call.getGrant().user(), staged, drawCreationId(call), call.getAuthorName());
         return CompletableFuture.allOf(IntStream.range(0, WINDOW_PART_COUNT)
                         .mapToObj(lane -> sendRemainingParts())
                         .toArray(CompletableFuture[]::new))

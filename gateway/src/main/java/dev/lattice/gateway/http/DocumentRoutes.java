@@ -65,12 +65,11 @@ final class DocumentRoutes {
         if (cached.size() != 1 || !readsLatest || call.findRequiredVersion().isPresent()) {
             return readContent(call);
         }
-        // An empty page of the log shows that the version is current, without loading its content.
+        // The head shows whether the version is current, without loading its content.
         EntityTag version = cached.get(0);
-        return call.requestOwner(new DocumentRequest.ReadEntries(version.seq(), 1), DocumentResponse.class)
-                .handle((response, failure) -> response instanceof DocumentResponse.Entries page
-                        && page.generation() == version.generation()
-                        && page.entries().isEmpty())
+        return call.requestOwner(DocumentRequest.ReadEntries.HEAD, DocumentResponse.Entries.class)
+                .thenApply(head -> head.generation() == version.generation()
+                        && head.findHeadSeq().equals(OptionalLong.of(version.seq())))
                 .thenCompose(isCurrent -> isCurrent
                         ? CompletableFuture.completedFuture(createNotModified(call, version))
                         : readContent(call));
@@ -124,10 +123,8 @@ final class DocumentRoutes {
     }
 
     private static CompletableFuture<ApiResponse> readEdits(ApiCall call) {
-        // Entry 1 holds version 1, and any other needs the version before it.
         long firstSeq = call.getGrant().requireFirstHistorySeq();
         long afterSeq = call.findQueryNumber("after", 0).orElse(firstSeq == 1 ? 0 : firstSeq);
-        call.getGrant().requireVersion(Math.max(1, afterSeq));
         int maxCount = (int) Math.min(call.findQueryNumber("limit", 1).orElse(DEFAULT_EDIT_COUNT), MAX_EDIT_COUNT);
         return call.requestOwner(new DocumentRequest.ReadEntries(afterSeq, maxCount), DocumentResponse.class)
                 .thenCompose(page -> call.convertInPieces(

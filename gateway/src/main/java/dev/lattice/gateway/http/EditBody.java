@@ -70,10 +70,12 @@ final class EditBody {
                 user,
                 new ByteWriter().writeString(clientId).writeVarint(clientSeq).toByteArray());
         var tracker = new SuggestionTracker(id, user);
-        return HistoryRoutes.readBaseVersion(call, baseSeq)
-                .thenCompose(base ->
-                        call.convert(base.chunks().size() + (long) Objects.requireNonNull(delta).length, () -> {
-                            Document content = SuggestionRoutes.decodeDocument(base.chunks());
+        return call.getVersions()
+                .deriveEdit(
+                        baseSeq,
+                        plainEdit,
+                        base -> call.convert(base.size() + (long) Objects.requireNonNull(delta).length, () -> {
+                            Document content = SuggestionRoutes.decodeDocument(base);
                             Schema.validateBounds(plainEdit, content.getLength());
                             Delta tracked = tracker.trackEdit(plainEdit, content, call.getCancellationMeter());
                             Schema.validateEdit(tracked);
@@ -81,7 +83,6 @@ final class EditBody {
                             originals = Originals.encodeEdit(clientSeq, baseSeq, tracked);
                             return tracked;
                         }))
-                .thenCompose(tracked -> SuggestionRoutes.requireReadableValues(call, baseSeq, tracked))
                 .thenApply(tracked -> this);
     }
 

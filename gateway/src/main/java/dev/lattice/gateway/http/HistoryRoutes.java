@@ -2,8 +2,10 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.export.ExportFormat;
 import dev.lattice.gateway.export.RedlineContent;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
@@ -68,33 +70,27 @@ final class HistoryRoutes {
         OptionalLong seq = call.findQueryNumber("seq", 1);
         Optional<String> time = call.findQueryParameter("time");
         if (time.isEmpty()) {
-            return readVersion(call, seq.isEmpty() ? 0 : call.getGrant().requireVersion(seq.getAsLong()));
+            return readVersion(call, seq.orElse(0));
         }
-        call.getGrant().requireFirstHistorySeq();
         if (seq.isPresent()) {
             throw Json.createMalformed("Parameters seq and time exclude each other");
         }
         return call.requestOwner(
                         new DocumentRequest.FindVersion(parseTimeMillis(time.get())), DocumentResponse.Committed.class)
-                .thenCompose(found -> readVersion(call, call.getGrant().requireVersion(found.seq())));
+                .exceptionally(failure -> {
+                    RefusalException refusal = HttpApi.toRefusal(failure);
+                    if (refusal.getCode() == ErrorCode.DOCUMENT_NOT_FOUND) {
+                        // Another answer than that for a hidden version would show when the document was created.
+                        call.getGrant().requireVersion(1);
+                    }
+                    throw refusal;
+                })
+                .thenCompose(found -> readVersion(call, found.seq()));
     }
 
     /** {@code seq} 0 is the current version. */
     static CompletableFuture<DocumentResponse.Content> readVersion(ApiCall call, long seq) {
         return call.requestOwner(new DocumentRequest.ReadContent(seq), DocumentResponse.Content.class);
-    }
-
-    /** Reads a version from which the gateway derives an edit. That edit could show what precedes the token's {@code historyFrom}. */
-    static CompletableFuture<DocumentResponse.Content> readBaseVersion(ApiCall call, long seq) {
-        if (seq >= call.getGrant().historyFrom()) {
-            return readVersion(call, seq);
-        }
-        return readVersion(call, 0).thenApply(current -> {
-            if (current.seq() != seq) {
-                call.getGrant().requireVersion(seq);
-            }
-            return current;
-        });
     }
 
     private static ApiRoute createRoute(
@@ -120,8 +116,7 @@ final class HistoryRoutes {
         var request = new DocumentRequest.ListVersions(
                 call.findQueryNumber("before", 1).orElse(Long.MAX_VALUE),
                 (int) Math.min(call.findQueryNumber("limit", 1).orElse(DEFAULT_VERSION_COUNT), MAX_VERSION_COUNT),
-                call.getQueryFlag("named"),
-                call.getGrant().requireFirstHistorySeq());
+                call.getQueryFlag("named"));
         return call.requestOwner(request, DocumentResponse.Versions.class)
                 .thenApply(page -> ApiResponse.createJson(200, json -> writeVersions(json, page.versions())));
     }
@@ -146,10 +141,7 @@ final class HistoryRoutes {
         if (!afterUser.isEmpty() && !Limits.isValidName(afterUser, Limits.MAX_USER_LENGTH)) {
             throw Json.createMalformed("Parameter after must be a user from the previous page");
         }
-        return call.requestOwner(
-                        new DocumentRequest.ListAuthors(
-                                afterUser, call.getGrant().requireFirstHistorySeq()),
-                        DocumentResponse.Authors.class)
+        return call.requestOwner(new DocumentRequest.ListAuthors(afterUser), DocumentResponse.Authors.class)
                 .thenApply(DocumentResponse.Authors::authors)
                 .thenApply(authors -> ApiResponse.createJson(200, json -> {
                     json.writePOJOField("authors", authors);
@@ -173,7 +165,7 @@ final class HistoryRoutes {
     }
 
     private static CompletableFuture<ApiResponse> setName(ApiCall call, String name) {
-        long seq = call.getGrant().requireVersion(ApiCall.parseNumber("seq", call.getPathParameter("seq"), 1));
+        long seq = ApiCall.parseNumber("seq", call.getPathParameter("seq"), 1);
         return call.requestWrite(new DocumentRequest.NameVersion(seq, name), DocumentResponse.Committed.class)
                 .thenApply(HistoryRoutes::createSeqResponse);
     }
@@ -181,15 +173,12 @@ final class HistoryRoutes {
     private static CompletableFuture<ApiResponse> readRedline(ApiCall call) {
         long fromSeq =
                 call.findQueryNumber("from", 1).orElseThrow(() -> Json.createMalformed("Parameter from is missing"));
-        call.getGrant().requireVersion(fromSeq);
-        long firstSeq = call.getGrant().getFirstAttributedSeq();
         long toSeq = call.findQueryNumber("to", 1).orElse(0);
         String format = call.findQueryParameter("format").orElse("json");
         if (!format.matches("json|docx")) {
             throw Json.createMalformed("Parameter format must be json or docx");
         }
-        return call.requestOwner(
-                        new DocumentRequest.ReadRedline(fromSeq, toSeq, firstSeq), DocumentResponse.Redline.class)
+        return call.requestOwner(new DocumentRequest.ReadRedline(fromSeq, toSeq), DocumentResponse.Redline.class)
                 .thenCompose(redline -> format.equals("docx")
                         ? exportRedline(call, fromSeq, redline)
                         : call.convertInPieces(
@@ -228,8 +217,7 @@ final class HistoryRoutes {
 
     private static CompletableFuture<ApiResponse> restoreVersion(ApiCall call) {
         return call.parseBody(body -> Json.readPositiveLongs(body, List.of("seq", "baseSeq")))
-                .thenCompose(fields ->
-                        submitRestoringEdit(call, call.getGrant().requireVersion(fields.get(0)), fields.get(1)))
+                .thenCompose(fields -> submitRestoringEdit(call, fields.get(0), fields.get(1)))
                 .thenApply(committed -> DocumentRoutes.createEditResponse(call, committed));
     }
 

@@ -3,7 +3,6 @@ package dev.lattice.gateway.http;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
@@ -32,7 +31,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Lists, accepts and rejects suggestions. See docs/lawyers/negotiation.md. */
 final class SuggestionRoutes {
@@ -43,10 +41,6 @@ final class SuggestionRoutes {
     private static final int SUGGESTION_ID_BYTES = 6;
 
     private static final int CLIENT_ID_BYTES = 18;
-
-    /** Their values are from a fixed list. Any other string value may be confidential. */
-    private static final Set<String> ENUM_KEYS =
-            Set.of("script", "block", "align", "refForm", "merged", "removed", "break");
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", PATH, Role.VIEWER, 0, SuggestionRoutes::listSuggestions),
@@ -135,40 +129,6 @@ final class SuggestionRoutes {
                         DocumentResponse.Committed.class));
     }
 
-    /** An edit that is derived from an earlier version may repeat an attribute value, such as a link or an image, that only the history has. */
-    static CompletableFuture<Delta> requireReadableValues(ApiCall call, long baseSeq, Delta edit) {
-        if (call.getGrant().getHistoryVersions().contains(baseSeq)) {
-            return CompletableFuture.completedFuture(edit);
-        }
-        return call.convertInPieces(
-                        edit.getFormatBytes(),
-                        () -> edit.getComponents().stream()
-                                .filter(Component::isRetain)
-                                .map(Component::attributes)
-                                .anyMatch(SuggestionRoutes::containsTextValue))
-                .thenCompose(repeatsText -> !repeatsText
-                        ? CompletableFuture.completedFuture(edit)
-                        : HistoryRoutes.readVersion(call, 0).thenApply(current -> {
-                            if (current.seq() != baseSeq) {
-                                call.getGrant().requireVersion(baseSeq);
-                            }
-                            return edit;
-                        }));
-    }
-
-    private static boolean containsTextValue(Attributes change) {
-        return change.toMap().entrySet().stream().anyMatch(entry -> isTextValue(entry.getKey(), entry.getValue()))
-                || SuggestionMark.listMarks(change).stream()
-                        .flatMap(mark -> mark.changes().entrySet().stream())
-                        .anyMatch(entry -> isTextValue(
-                                        entry.getKey(), entry.getValue().oldValue())
-                                || isTextValue(entry.getKey(), entry.getValue().newValue()));
-    }
-
-    private static boolean isTextValue(String key, @Nullable Object value) {
-        return value instanceof String && !ENUM_KEYS.contains(key) && !SuggestionMark.isMarkKey(key);
-    }
-
     private static String hashBytes(byte[] bytes, int hashBytes) {
         return Base64.getUrlEncoder()
                 .encodeToString(Arrays.copyOf(Sha256.createDigest().digest(bytes), hashBytes));
@@ -202,11 +162,13 @@ final class SuggestionRoutes {
 
     private static CompletableFuture<ApiResponse> resolveSuggestions(ApiCall call, Decision decision) {
         return call.parseBody(body -> parseSelection(body, decision))
-                .thenCompose(selection -> HistoryRoutes.readBaseVersion(call, selection.seq)
-                        .thenCompose(version -> call.convert(
-                                version.chunks().size(),
-                                () -> createEdit(call, decision, selection, new ChunkedDelta(version.chunks()))))
-                        .thenCompose(edit -> requireReadableValues(call, selection.seq, edit))
+                .thenCompose(selection -> call.getVersions()
+                        .deriveEdit(
+                                selection.seq,
+                                Delta.EMPTY,
+                                base -> call.convert(
+                                        base.size(),
+                                        () -> createEdit(call, decision, selection, new ChunkedDelta(base))))
                         .thenCompose(edit -> call.convertInPieces(
                                 edit.getFormatBytes(), () -> ResolutionParts.splitEdit(selection.request, edit)))
                         .thenCompose(parts -> parts.submitParts(call, selection.seq)))

@@ -8,7 +8,9 @@ import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.ClusterIdentity;
+import dev.lattice.runtime.budget.FairQueue;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.runtime.netty.Certificates;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
@@ -33,6 +35,7 @@ public final class GatewayServer implements AutoCloseable {
 
     private static final long READINESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long KEY_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MASK_THREAD_COUNT = 2;
     private static final int TOKEN_THREAD_COUNT = 2;
 
     private final GatewayConfig config;
@@ -131,6 +134,7 @@ public final class GatewayServer implements AutoCloseable {
         var uploads = new UploadStore(budget);
         var clusterIdentity = new ClusterIdentity();
         var conversionPermits = new ConversionQueues.Permits();
+        var maskPermits = new FairQueue(MASK_THREAD_COUNT, 1);
         var resources = new PublicResources(
                 config.settings().identity().gatewayId(),
                 this::isReady,
@@ -148,6 +152,10 @@ public final class GatewayServer implements AutoCloseable {
                             loop,
                             new NettyNetwork(loop, config.clusterCredentials(), clusterIdentity),
                             tokenExecutor,
+                            new TaskQueue(
+                                    loop,
+                                    loop.createExecutor("gateway-masks-" + index, MASK_THREAD_COUNT),
+                                    maskPermits),
                             metrics,
                             budget,
                             uploads),

@@ -264,6 +264,7 @@ public final class RequestClient {
     private final class RequestLink implements LinkListener {
         final SequencerLink owner;
         final Link link;
+        long lastFrameNanos = Long.MIN_VALUE;
 
         RequestLink(SequencerLink owner) {
             this.owner = owner;
@@ -287,6 +288,7 @@ public final class RequestClient {
 
         @Override
         public void onFrame(Link source, ByteReader frame) {
+            lastFrameNanos = loop.getNanoTime();
             long requestId = frame.readVarint();
             DocumentResponse response = DocumentResponse.readFrom(frame);
             Call call = sentCalls.get(requestId);
@@ -357,7 +359,10 @@ public final class RequestClient {
                 } else if (link != null && link.owner.isResponsive()) {
                     link.owner.markNeeded();
                     if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
-                        link.close();
+                        // One slow request says nothing about a link on which others are answered.
+                        if (link.lastFrameNanos < call.startNanos) {
+                            link.close();
+                        }
                         completeAsUnavailable(call);
                     }
                 } else if (ageNanos >= FAILOVER_TIMEOUT_NANOS || router.isCutOff(getHomeShard(call))) {

@@ -71,6 +71,9 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
 
     private boolean resumed;
 
+    /** The time at which the session has joined its stream. */
+    private long arrivalMillis;
+
     @SuppressWarnings("NullAway") // The collaborators only store their reference to this session.
     ClientSession(
             StreamContext context, StreamHub hub, ClientConnection connection, long connectionId, String documentId) {
@@ -291,9 +294,9 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
     }
 
     void handleStreamLive(DocumentStream liveStream) {
-        if (state == State.OPENING) {
-            new DocumentOpening(context, liveStream, this, getGrant(), Objects.requireNonNull(openRequest)).start();
-        }
+        ClientMessage.Open request = Objects.requireNonNull(openRequest);
+        var opening = new DocumentOpening(context, liveStream, this, getGrant(), request);
+        liveStream.getHeadConfirmation().awaitHead(this, arrivalMillis, request.generation() != 0, opening::start);
     }
 
     /** Sends OPENED, and starts the stream after {@code seq}. */
@@ -411,6 +414,7 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
         UserQuotas.Quota userQuota = context.quotas().getQuota(newGrant.user());
         userQuota.addConnection();
         quota = userQuota;
+        arrivalMillis = context.authenticator().getTimeMillis();
         stream = hub.getOrOpenStream(documentId);
         stream.addSession(this);
         if (state == State.OPENING

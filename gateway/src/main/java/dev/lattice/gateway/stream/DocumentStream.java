@@ -49,6 +49,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private final EntryCache cache;
     private final EntryFetcher fetcher;
     private final SnapshotLoader snapshots;
+    private final HeadConfirmation headConfirmation;
     /** The groups of readers, none of them empty. A write to one reader can remove any group. */
     private final List<FanOut> fanOuts = new CopyOnWriteArrayList<>();
 
@@ -86,6 +87,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         cache = new EntryCache(hub.entryBudget);
         fetcher = new EntryFetcher(context, this, cache);
         snapshots = new SnapshotLoader(context, this, hub.snapshotLoads);
+        headConfirmation = new HeadConfirmation(context, this);
         latency = new DocumentLatency(context.latency(), documentId);
         presence = new StreamPresence(context, this);
         subscription = context.subscriptions().createSubscription(documentId, this);
@@ -119,6 +121,19 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     SnapshotLoader getSnapshots() {
         return snapshots;
+    }
+
+    HeadConfirmation getHeadConfirmation() {
+        return headConfirmation;
+    }
+
+    /** Runs {@code continueOpening} at the pace of new sessions, if {@code session} is then still opening. */
+    void admitSession(ClientSession session, Runnable continueOpening) {
+        hub.admit(() -> {
+            if (session.getState() == ClientSession.State.OPENING) {
+                continueOpening.run();
+            }
+        });
     }
 
     DocumentLatency getLatency() {
@@ -203,6 +218,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         sessions.remove(session.getConnectionId());
         waitingSessions.remove(session);
         snapshots.removeSession(session);
+        headConfirmation.removeSession(session);
         fetcher.removeWaiter(session);
         if (reader != null) {
             readerCount--;
@@ -335,6 +351,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
         hub.flushScheduler.scheduleFlushes(fanOuts, density, readerCount, replicationMicros);
+        headConfirmation.releaseWaiters();
     }
 
     @Override
@@ -471,7 +488,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         cutOff = false;
         List<ClientSession> readySessions = List.copyOf(waitingSessions.keySet());
         waitingSessions.clear();
-        readySessions.forEach(session -> hub.admit(() -> session.handleStreamLive(this)));
+        readySessions.forEach(session -> admitSession(session, () -> session.handleStreamLive(this)));
     }
 
     private void close() {

@@ -12,8 +12,10 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Author;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,13 +105,13 @@ final class EntryMask {
         return origins.estimateBytes();
     }
 
-    /** {@code page} must follow {@link #getLastSeq}. */
-    void scanPage(EntryCache.Page page) {
+    /** {@code page} must follow {@link #getLastSeq}. {@code chargeJob} runs as {@link #estimateBytes} grows, and may throw. */
+    void scanPage(EntryCache.Page page, Runnable chargeJob) {
         for (var reader = new ByteReader(page.message()); scanning && reader.hasRemaining(); ) {
             for (byte[] encoded : readEdits(reader).entries()) {
                 Entry entry = Entry.readFrom(new ByteReader(encoded));
                 if (entry.timeMillis() < startMillis) {
-                    recordOrigins(Entry.hashAuthor(encoded), DeltaCodec.decode(entry.delta()));
+                    recordOrigins(Entry.hashAuthor(encoded), DeltaCodec.decode(entry.delta()), chargeJob);
                     lastSeq++;
                 }
                 if (entry.timeMillis() >= startMillis || lastSeq == headSeq) {
@@ -133,9 +135,10 @@ final class EntryMask {
         return new EntryCache.Page(output.toByteArray(), page.lastSeq());
     }
 
-    private void recordOrigins(long author, Delta delta) {
+    private void recordOrigins(long author, Delta delta, Runnable chargeJob) {
         int index = 0;
         for (Component component : delta.getComponents()) {
+            chargeJob.run();
             if (component.isDelete()) {
                 origins.deleteRange(index, component.length());
                 continue;
@@ -153,9 +156,13 @@ final class EntryMask {
     private void finishScan() {
         scanning = false;
         nextOriginByAuthor.clear();
+        // Runs share their values, so each set is visited once.
+        Set<ValueDigests> visitedValues = Collections.newSetFromMap(new IdentityHashMap<>());
         origins.forEachRun(run -> {
             visibleRanges.put(run.origin, run.origin + run.length);
-            run.values.digestsByKey().forEach((key, digest) -> visibleValues.add(Map.entry(key, digest)));
+            if (visitedValues.add(run.values)) {
+                run.values.digestsByKey().forEach((key, digest) -> visibleValues.add(Map.entry(key, digest)));
+            }
         });
     }
 

@@ -21,7 +21,7 @@ final class StreamComments {
                 changed.threads().length == 0 ? LIST_REQUEST : new ServerMessage.Comments(changed.threads()).toBytes();
         sessions.filter(session -> listReadableSides(session).contains(changed.side()))
                 .toList()
-                .forEach(session -> session.sendControl(message));
+                .forEach(session -> session.sendControl(mayReadThreads(session, changed) ? message : LIST_REQUEST));
     }
 
     /** Tells a session that has opened, or has changed its side, to list the comments if it may read any. */
@@ -29,6 +29,11 @@ final class StreamComments {
         if (listReadableSides(session).stream().anyMatch(sides::contains)) {
             session.sendControl(LIST_REQUEST);
         }
+    }
+
+    /** The owner omits from a list the threads whose text was deleted by {@code historyFrom}. */
+    private static boolean mayReadThreads(ClientSession session, OwnerMessage.CommentsChanged changed) {
+        return changed.firstAbsentSeq() == 0 || session.getGrant().getFirstAttributedSeq() < changed.firstAbsentSeq();
     }
 
     private static List<String> listReadableSides(ClientSession session) {

@@ -13,6 +13,7 @@ import dev.lattice.gateway.routing.Subscriptions;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.runtime.health.BatchDelay;
 
 /** What the sessions and documents of one event loop share. */
@@ -30,5 +31,6 @@ public record StreamContext(
         ClientRoutes routes,
         BatchDelay batchDelay,
         MemoryBudget budget,
+        TaskQueue maskQueue,
         UploadStore uploads,
         LatencyMonitor latency) {}

@@ -7,7 +7,6 @@ import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +18,6 @@ final class StreamReader {
     private static final byte[] EMPTY = {};
     /** Bounds the time that one reader's catch-up holds the event loop. */
     private static final int MAX_BYTES_PER_TURN = 256 << 10;
-
-    /** Masking decodes every entry, so a turn handles fewer bytes. */
-    private static final int MASKING_COST_FACTOR = 8;
-
-    private static final int MASK_RESERVATION_BYTES = 1 << 20;
 
     private static final int MAX_CONCATENATED_BYTES = 128 << 10;
 
@@ -42,10 +36,7 @@ final class StreamReader {
     private int snapshotOffset;
     private @Nullable PageTransfer transfer;
     /** Null unless the reader lacks the history permission and may miss entries that precede its token. */
-    private @Nullable EntryMask mask;
-
-    /** The keys of the memory that is reserved for {@link #mask}. */
-    private final List<Object> maskReservations = new ArrayList<>(0);
+    private @Nullable MaskedPages mask;
 
     private boolean acceptsParts;
     private PartialDownload partialDownload = PartialDownload.NONE;
@@ -83,11 +74,12 @@ final class StreamReader {
         snapshotOffset = opened.snapshotOffset();
         cursor = seq;
         snapshot = initialSnapshot;
-        mask = EntryMask.createIfRequired(
+        EntryMask entryMask = EntryMask.createIfRequired(
                 session.getGrant(),
                 seq,
                 stream.getHeadSeq(),
                 context.authenticator().getTimeMillis());
+        mask = entryMask == null ? null : new MaskedPages(context, session, entryMask, this::sendBacklog);
         if (initialSnapshot == null
                 || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
             byte[] route = initialSnapshot == null ? session.getRouting().encodeFirstRoute() : EMPTY;
@@ -174,7 +166,7 @@ final class StreamReader {
         releaseMask();
     }
 
-    /** A lagging reader is always waiting for exactly one of these: its socket, a fetch or its next turn. */
+    /** A lagging reader is always waiting for exactly one of these: its socket, a fetch, its mask or its next turn. */
     private void sendBacklog(byte[] firstPrefix) {
         byte[] prefix = firstPrefix;
         int sentBytes = 0;
@@ -183,14 +175,10 @@ final class StreamReader {
                 scheduleTurn();
                 break;
             }
-            if (snapshot == null && mask != null && mask.isScanning()) {
-                EntryCache.Page page = stream.readPage(mask.getLastSeq(), stream.getHeadSeq());
-                if (page == null) {
-                    stream.fetchEntries(this);
+            if (snapshot == null && transfer == null && mask != null && !mask.hasMaskedPage()) {
+                if (!tryAdvanceMask(mask)) {
                     break;
                 }
-                scanPage(mask, page);
-                sentBytes += page.message().length * MASKING_COST_FACTOR;
                 continue;
             }
             byte[] message = readNextMessage();
@@ -208,27 +196,31 @@ final class StreamReader {
             // The heartbeat states the current interval, which the reader may have missed.
             sendTogether(prefix, message, isBehind() ? EMPTY : encodeHeartbeat());
             prefix = EMPTY;
-            sentBytes +=
-                    mask == null ? message.length : Math.min(message.length, MAX_BYTES_PER_TURN) * MASKING_COST_FACTOR;
+            sentBytes += message.length;
         }
         if (prefix.length > 0 && !closed) {
             sendTogether(prefix, EMPTY, isBehind() ? EMPTY : encodeHeartbeat());
         }
-        setLagging(isBehind());
+        setLagging(!closed && isBehind());
     }
 
-    /** Fails the session if the mask outgrows its user's share of memory. */
-    private void scanPage(EntryMask activeMask, EntryCache.Page page) {
-        activeMask.scanPage(page);
-        while (!closed && activeMask.estimateBytes() / MASK_RESERVATION_BYTES > maskReservations.size()) {
-            var key = new Object();
-            if (stream.getReservations().tryAddHolder(key, MASK_RESERVATION_BYTES, session)) {
-                maskReservations.add(key);
-            }
+    /** Gives the mask its next page, and returns false if the reader has to wait for that or for the result. */
+    private boolean tryAdvanceMask(MaskedPages activeMask) {
+        if (activeMask.isBusy()) {
+            return false;
         }
-        if (!activeMask.isScanning() && activeMask.getLastSeq() == cursor) {
+        if (!activeMask.isScanning() && activeMask.getLastSeq() <= cursor) {
             releaseMask();
+            return true;
         }
+        EntryCache.Page page = stream.readPage(
+                getReadCursor(), activeMask.isScanning() ? stream.getHeadSeq() : fanOut.getFlushedSeq());
+        if (page == null) {
+            stream.fetchEntries(this);
+            return false;
+        }
+        activeMask.processPage(page);
+        return true;
     }
 
     private byte[] encodeHeartbeat() {
@@ -255,15 +247,13 @@ final class StreamReader {
             return part.toBytes();
         }
         if (transfer == null) {
-            EntryCache.Page page = stream.readPage(cursor, fanOut.getFlushedSeq());
+            EntryCache.Page page =
+                    mask == null ? stream.readPage(cursor, fanOut.getFlushedSeq()) : mask.takeMaskedPage();
             if (page == null) {
                 return null;
             }
-            if (mask != null) {
-                page = mask.maskPage(page);
-                if (page.lastSeq() >= mask.getLastSeq()) {
-                    releaseMask();
-                }
+            if (mask != null && page.lastSeq() >= mask.getLastSeq()) {
+                releaseMask();
             }
             if (!needsParts(page.message())) {
                 advanceCursor(page.lastSeq());
@@ -339,9 +329,10 @@ final class StreamReader {
     }
 
     private void releaseMask() {
-        mask = null;
-        maskReservations.forEach(key -> stream.getReservations().removeHolder(key, session));
-        maskReservations.clear();
+        if (mask != null) {
+            mask.close();
+            mask = null;
+        }
     }
 
     private void releaseTransfer() {

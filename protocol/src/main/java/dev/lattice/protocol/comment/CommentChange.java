@@ -4,6 +4,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
+import java.util.OptionalLong;
 
 /** One change of a document's comments. */
 public sealed interface CommentChange extends Encodable {
@@ -27,9 +28,10 @@ public sealed interface CommentChange extends Encodable {
         };
     }
 
-    /** Returns whether {@code encoded} is an {@link Addition}, the only change in which a caller names a version. */
-    static boolean isAddition(byte[] encoded) {
-        return encoded[0] == Addition.KIND;
+    /** Returns the {@code seq} of {@code encoded} if it is an {@link Addition}, the only change in which a caller names a version. */
+    static OptionalLong findAddedSeq(byte[] encoded) {
+        var reader = new ByteReader(encoded);
+        return reader.readByte() == Addition.KIND ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty();
     }
 
     /** Returns whether {@code encoded} removes text, of which comments keep no history. */

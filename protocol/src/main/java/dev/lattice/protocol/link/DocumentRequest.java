@@ -16,7 +16,7 @@ import java.util.List;
 
 /** A request to a document's owner, in a {@link RequestFrame}. Any request may be answered by {@link DocumentResponse.Failure}. */
 public sealed interface DocumentRequest extends TypedMessage {
-    /** Release 0.4.0 omits this field. */
+    /** An earlier release omits this field. */
     private static long readFirstSeq(ByteReader fields) {
         return fields.hasRemaining() ? fields.readVarint() : 1;
     }
@@ -85,9 +85,10 @@ public sealed interface DocumentRequest extends TypedMessage {
                 new IfGeneration(
                         fields.readVarint(), fields.readBytes(), fields.hasRemaining() ? fields.readVarint() : 0);
             case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
-            case ListComments.TYPE -> new ListComments(fields.readString());
+            case ListComments.TYPE -> new ListComments(fields.readString(), readFirstSeq(fields));
             case ChangeComments.TYPE ->
-                new ChangeComments(Commenter.readFrom(fields), fields.readVarint(), fields.readBytes());
+                new ChangeComments(
+                        Commenter.readFrom(fields), fields.readVarint(), fields.readBytes(), readFirstSeq(fields));
             case Cancel.TYPE -> new Cancel();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -186,6 +187,9 @@ public sealed interface DocumentRequest extends TypedMessage {
 
     /** Reads committed entries linearizably, without loading a snapshot. Answered by {@code Entries}, with at most about 1 MiB but at least one entry. */
     record ReadEntries(long afterSeq, int maxCount) implements DocumentRequest {
+        /** Reads no entry; see {@code Entries.findHeadSeq}. */
+        public static final ReadEntries HEAD = new ReadEntries(1L << 52, 1);
+
         public static final int TYPE = 3;
 
         @Override
@@ -638,9 +642,17 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the shared threads and those of {@code side}, linearizably. Answered by {@code Comments}. */
-    record ListComments(String side) implements DocumentRequest {
+    /**
+     * Lists the shared threads and those of {@code side}, linearizably. Answered by {@code Comments}.
+     *
+     * @param firstSeq unless 1, a shared thread is omitted if its text was deleted by that version
+     */
+    record ListComments(String side, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 64;
+
+        public ListComments(String side) {
+            this(side, 1);
+        }
 
         @Override
         public int getType() {
@@ -649,13 +661,21 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(side);
+            writer.writeString(side).writeVarint(firstSeq);
         }
     }
 
-    /** Applies an encoded {@code CommentChange}, once for each {@code changeId}. Answered by {@code Comments}, with the changed threads. */
-    record ChangeComments(Commenter commenter, long changeId, byte[] change) implements DocumentRequest {
+    /**
+     * Applies an encoded {@code CommentChange}, once for each {@code changeId}. Answered by {@code Comments}, with the changed threads.
+     *
+     * @param firstSeq as in {@link ListComments}
+     */
+    record ChangeComments(Commenter commenter, long changeId, byte[] change, long firstSeq) implements DocumentRequest {
         public static final int TYPE = 65;
+
+        public ChangeComments(Commenter commenter, long changeId, byte[] change) {
+            this(commenter, changeId, change, 1);
+        }
 
         @Override
         public int getType() {
@@ -666,6 +686,10 @@ public sealed interface DocumentRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             commenter.writeTo(writer);
             writer.writeVarint(changeId).writeBytes(change);
+            // A request's key is a hash of these bytes, and must stay the same through an upgrade.
+            if (firstSeq != 1) {
+                writer.writeVarint(firstSeq);
+            }
         }
     }
 

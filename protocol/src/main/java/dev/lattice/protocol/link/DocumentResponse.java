@@ -15,6 +15,7 @@ import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.history.Version;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The answer to a {@link DocumentRequest}. A frame holds {@code requestId: varint} and the message. Answers may come in any order. */
 public sealed interface DocumentResponse extends TypedMessage {
@@ -168,9 +169,16 @@ public sealed interface DocumentResponse extends TypedMessage {
         }
     }
 
-    /** Consecutive encoded entries. */
+    /** Consecutive encoded entries. An empty page starts after the last committed entry. */
     record Entries(long generation, long firstSeq, List<byte[]> entries) implements DocumentResponse {
         public static final int TYPE = 4;
+
+        /** Returns the last committed entry, in an answer to {@code ReadEntries.HEAD}. An owner of release 0.5.0 does not state it. */
+        public OptionalLong findHeadSeq() {
+            return firstSeq > DocumentRequest.ReadEntries.HEAD.afterSeq()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(firstSeq - 1);
+        }
 
         @Override
         public long estimateBytes() {
@@ -327,6 +335,11 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         public static Comments fromList(ThreadList list) {
             return new Comments(ByteChunks.wrap(list.toBytes()));
+        }
+
+        /** Returns the {@code seq} of the list, without decoding its threads. */
+        public long readSeq() {
+            return new ByteReader(chunks.copyRange(0, Long.BYTES)).readVarint();
         }
 
         public ThreadList decodeList() {

@@ -88,7 +88,11 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.hasRemaining() ? MarkChanges.readFrom(fields) : null,
                         fields.hasRemaining() ? fields.readVarint() : 0);
             case CommentsChanged.TYPE ->
-                new CommentsChanged(fields.readVarint32(), fields.readString(), fields.readBytes());
+                new CommentsChanged(
+                        fields.readVarint32(),
+                        fields.readString(),
+                        fields.readBytes(),
+                        fields.hasRemaining() ? fields.readVarint() : 0);
             case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
@@ -486,8 +490,14 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Threads of {@code side} have changed. {@code threads} is an encoded {@code ThreadList}, or empty if clients must list them. */
-    record CommentsChanged(int subscriptionId, String side, byte[] threads) implements SubscriptionMessage {
+    /**
+     * Threads of {@code side} have changed.
+     *
+     * @param threads an encoded {@code ThreadList}, or empty if clients must list them
+     * @param firstAbsentSeq unless 0, a client whose {@code historyFrom} is at least this must list them too
+     */
+    record CommentsChanged(int subscriptionId, String side, byte[] threads, long firstAbsentSeq)
+            implements SubscriptionMessage {
         public static final int TYPE = 64;
 
         @Override
@@ -497,7 +507,10 @@ public sealed interface OwnerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(subscriptionId).writeString(side).writeBytes(threads);
+            writer.writeVarint(subscriptionId)
+                    .writeString(side)
+                    .writeBytes(threads)
+                    .writeVarint(firstAbsentSeq);
         }
     }
 

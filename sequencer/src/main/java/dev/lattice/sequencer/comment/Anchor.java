@@ -1,9 +1,11 @@
 package dev.lattice.sequencer.comment;
 
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
-import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.sequencer.comment.Hunks.Hunk;
+import dev.lattice.store.StoredThread;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,11 +13,24 @@ import java.util.List;
  * The range of one thread in version {@link #seq}. It depends only on the thread's origin and the log, so every owner computes the
  * same one, whatever other threads exist. The rules are under "Comments" in docs/integrators/protocol.md.
  */
-final class Anchor implements Encodable {
+final class Anchor {
     /** Each key that deletes at an end of the range adds one. */
     private static final int MAX_DELETION_COUNT = 128;
 
+    private static final int MAX_ABSENCE_COUNT = 8;
+    private static final long NOT_RETURNED = 1L << 52;
+
+    /** No user may read a version before it. */
+    private static final long UNREADABLE_LOSS_SEQ = 1;
+
+    private static final int BASE_BYTES = 400;
+    private static final int BYTES_PER_DELETION = 32;
+
+    /** The versions {@code [startSeq, endSeq)}, which have none of the text that the range had before them. */
+    private record Absence(long startSeq, long endSeq) {}
+
     final long threadId;
+    final String quote;
     long seq;
     int start;
     int end;
@@ -23,42 +38,66 @@ final class Anchor implements Encodable {
     /** The last entry that moved the range in a way that clients cannot compute, or 0. */
     long movedSeq;
 
-    /** The user of the last of {@link #deletions}. */
-    String deletingUser = "";
-
     /** What the range has lost at its ends, oldest first. Text that returns inside the range needs no record. */
-    final List<Deletion> deletions;
+    final List<Deletion> deletions = new ArrayList<>(0);
 
-    Anchor(long threadId, long seq, int start, int end, List<Deletion> deletions) {
-        this.threadId = threadId;
-        this.seq = seq;
-        this.start = start;
-        this.end = end;
-        this.deletions = new ArrayList<>(deletions);
-    }
+    /** Belongs to the current {@link AnchorTree}. */
+    int leafIndex;
 
-    static Anchor readFrom(ByteReader reader) {
-        var anchor = new Anchor(
-                reader.readVarint(),
-                reader.readVarint(),
-                reader.readVarint32(),
-                reader.readVarint32(),
-                reader.readList(Deletion::readFrom));
-        anchor.movedSeq = reader.readVarint();
-        anchor.deletingUser = reader.readString();
-        return anchor;
+    private final int originLength;
+    private final long createdMillis;
+    private final List<Absence> absences = new ArrayList<>(0);
+
+    /** Until {@link #quoteLossSeq}, this many characters from {@link #start} contain all of {@link #quote}. */
+    private int quoteSpan;
+
+    /** The first entry that deleted a character of {@link #quoteSpan}, or 0. The version before it is the last one with the quote. */
+    private long quoteLossSeq;
+
+    private String quoteLossUser = "";
+
+    Anchor(StoredThread stored) {
+        CommentThread thread = stored.thread();
+        threadId = thread.id();
+        quote = stored.quote();
+        seq = stored.originSeq();
+        start = thread.start();
+        end = thread.end();
+        originLength = end - start;
+        createdMillis = thread.comments().get(0).timeMillis();
+        quoteSpan = quote.length();
     }
 
     boolean isEmpty() {
         return start == end;
     }
 
-    long getLastDeletionSeq() {
-        return deletions.isEmpty() ? 0 : deletions.get(deletions.size() - 1).seq();
+    long estimateBytes() {
+        return BASE_BYTES + (long) BYTES_PER_DELETION * deletions.size();
     }
 
-    /** Moves the range past entry {@code entrySeq} of {@code user}, whose delta has {@code hunks}. */
-    void applyHunks(long entrySeq, String user, Hunks hunks) {
+    /** Returns whether version {@code versionSeq} has none of the text on which the thread was written. */
+    boolean isAbsentAt(long versionSeq) {
+        return absences.stream().anyMatch(absence -> absence.startSeq <= versionSeq && versionSeq < absence.endSeq);
+    }
+
+    /** Returns the first version for which {@link #isAbsentAt} holds, or 0. */
+    long getFirstAbsentSeq() {
+        return absences.isEmpty() ? 0 : absences.get(0).startSeq;
+    }
+
+    /**
+     * Returns whether an insert of {@code user} may be compared with the quote. A match moves the range, and would confirm a guess,
+     * so that user must be able to read a version with the whole quote.
+     *
+     * @param firstReadableSeq the user may read every version from this one on, unless it is 0
+     */
+    boolean mayCompareQuote(String user, long firstReadableSeq) {
+        return isEmpty() && (quoteLossUser.equals(user) || (firstReadableSeq > 0 && firstReadableSeq < quoteLossSeq));
+    }
+
+    /** Moves the range past {@code entry}, number {@code entrySeq}, whose delta has {@code hunks}. */
+    void applyHunks(long entrySeq, Entry entry, Hunks hunks) {
         Hunk first = hunks.findDeletion(start);
         if (isEmpty()) {
             int index = first == null ? hunks.mapCharacter(start) : first.getResultEnd();
@@ -68,10 +107,15 @@ final class Anchor implements Encodable {
         }
         Hunk last = hunks.findDeletion(end - 1);
         if (first != null) {
-            addDeletion(new Deletion(entrySeq, start, Math.min(end, first.end())), user);
+            addDeletion(new Deletion(entrySeq, start, Math.min(end, first.end())));
         }
         if (last != null && !last.equals(first)) {
-            addDeletion(new Deletion(entrySeq, last.start(), end), user);
+            addDeletion(new Deletion(entrySeq, last.start(), end));
+        } else if (last != null) {
+            startAbsence(entrySeq);
+        }
+        if (quoteLossSeq == 0) {
+            trackQuote(entrySeq, entry, hunks);
         }
         int newStart = first == null
                 ? hunks.mapCharacter(start)
@@ -85,36 +129,115 @@ final class Anchor implements Encodable {
 
     /** Entry {@code entrySeq} has brought lost characters back, at {@code [returnedStart, returnedEnd)} of its result. */
     void addReturnedRange(long entrySeq, int returnedStart, int returnedEnd) {
+        int previousStart = start;
         if (!isEmpty() && returnedStart <= end && start <= returnedEnd) {
             start = Math.min(start, returnedStart);
             end = Math.max(end, returnedEnd);
+            quoteSpan += previousStart - start;
         } else if (returnedEnd - returnedStart > end - start) {
             start = returnedStart;
             end = returnedEnd;
+            // The range leaves its quote behind, and no longer sees it deleted.
+            quoteLossSeq = quoteLossSeq == 0 ? entrySeq : quoteLossSeq;
         }
         movedSeq = entrySeq;
+        if (isAbsentAt(entrySeq)) {
+            long startSeq = absences.remove(absences.size() - 1).startSeq;
+            if (startSeq < entrySeq) {
+                absences.add(new Absence(startSeq, entrySeq));
+            }
+        }
     }
 
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeVarint(threadId)
-                .writeVarint(seq)
+    /** Entry {@code entrySeq} inserts the quote from {@code insertOffset} on. The range must be empty. */
+    void addReturnedQuote(long entrySeq, Hunk hunk, int insertOffset) {
+        int returnedStart = hunk.resultIndex() + insertOffset - hunk.insertOffset();
+        addReturnedRange(entrySeq, returnedStart, Math.min(returnedStart + originLength, hunk.getResultEnd()));
+        if (end - start >= quote.length()) {
+            quoteSpan = quote.length();
+            quoteLossSeq = 0;
+            quoteLossUser = "";
+        }
+    }
+
+    /** Writes the fields that release 0.5.0 reads too, apart from the leading {@link #threadId}. */
+    void writeRange(ByteWriter writer) {
+        writer.writeVarint(seq)
                 .writeVarint(start)
                 .writeVarint(end)
                 .writeList(deletions, (output, deletion) -> deletion.writeTo(output))
                 .writeVarint(movedSeq)
-                .writeString(deletingUser);
+                .writeString(quoteLossUser);
+    }
+
+    void writeLosses(ByteWriter writer) {
+        writer.writeVarint(quoteSpan)
+                .writeVarint(quoteLossSeq)
+                .writeList(
+                        absences,
+                        (output, absence) ->
+                                output.writeVarint(absence.startSeq).writeVarint(absence.endSeq));
+    }
+
+    /** What {@link #writeRange} has written. */
+    record SavedRange(long seq, int start, int end, List<Deletion> deletions, long movedSeq, String quoteLossUser) {
+        static SavedRange readFrom(ByteReader reader) {
+            return new SavedRange(
+                    reader.readVarint(),
+                    reader.readVarint32(),
+                    reader.readVarint32(),
+                    reader.readList(Deletion::readFrom),
+                    reader.readVarint(),
+                    reader.readString());
+        }
+    }
+
+    /** Takes the state of a checkpoint. {@code losses} has what {@link #writeLosses} has written. */
+    void restoreState(SavedRange range, ByteReader losses) {
+        seq = range.seq;
+        start = range.start;
+        end = range.end;
+        deletions.addAll(range.deletions);
+        movedSeq = range.movedSeq;
+        quoteLossUser = range.quoteLossUser;
+        quoteSpan = losses.readVarint32();
+        quoteLossSeq = losses.readVarint();
+        absences.addAll(losses.readList(fields -> new Absence(fields.readVarint(), fields.readVarint())));
+    }
+
+    private void trackQuote(long entrySeq, Entry entry, Hunks hunks) {
+        int quoteEnd = start + quoteSpan;
+        if (!hunks.deletesFromRange(start, quoteEnd)) {
+            quoteSpan = hunks.mapCharacter(quoteEnd - 1) + 1 - hunks.mapCharacter(start);
+        } else if (entry.timeMillis() < createdMillis) {
+            // The thread was started on an earlier version, which its author may not have been permitted to read.
+            quoteLossSeq = UNREADABLE_LOSS_SEQ;
+        } else {
+            quoteLossSeq = entrySeq;
+            quoteLossUser = entry.user();
+        }
+    }
+
+    private void startAbsence(long entrySeq) {
+        if (isAbsentAt(entrySeq)) {
+            return;
+        }
+        if (absences.size() == MAX_ABSENCE_COUNT) {
+            // The versions between the last two then count as absent, which only hides more.
+            Absence last = absences.remove(absences.size() - 1);
+            absences.add(new Absence(absences.remove(absences.size() - 1).startSeq, last.endSeq));
+        }
+        absences.add(new Absence(entrySeq, NOT_RETURNED));
     }
 
     private boolean contains(Hunk hunk) {
         return start <= hunk.start() && hunk.end() <= end;
     }
 
-    private void addDeletion(Deletion deletion, String user) {
+    private void addDeletion(Deletion deletion) {
         if (deletions.size() == MAX_DELETION_COUNT) {
             deletions.remove(0);
         }
         deletions.add(deletion);
-        deletingUser = user;
     }
 }

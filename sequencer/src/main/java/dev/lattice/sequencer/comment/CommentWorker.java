@@ -1,112 +1,107 @@
 package dev.lattice.sequencer.comment;
 
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.comment.CommentChange;
-import dev.lattice.protocol.comment.CommentThread;
-import dev.lattice.protocol.comment.ThreadList;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.comment.CommentQuery.Outcome;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.LogRecord;
-import dev.lattice.store.StoredThread;
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the comment requests of one document, one at a time and off the event loop. Each starts once the records of the previous
- * one have committed, so it reads only durable threads. The worker holds no text, and stops when it is idle.
+ * Runs the comment requests of one document, one turn at a time and off the event loop. Each starts once the records of the previous
+ * one have committed, so it reads only durable threads. Users take turns, and changes alternate with reads. The worker stops when it
+ * is idle.
  */
 final class CommentWorker implements DocumentLog.Listener {
-    private static final int MAX_QUEUED_TASK_COUNT = 4_096;
+    private static final int MAX_USER_TASK_COUNT = 4_096;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The delay of a check for moved anchors, which also bounds their rate. */
     private static final long MOVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A check that had to read the threads again delays the next by about 20 times its duration. */
+    private static final long MOVE_DELAY_NANOS_PER_LOADED_BYTE = 100;
+
     private static final long MOVE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long NO_SEQ = Long.MAX_VALUE;
 
-    /** A larger change is announced without its threads, so that it does not delay the entries of a room. */
-    private static final int MAX_ANNOUNCED_BYTES = 64 << 10;
-
-    /**
-     * @param changedThreads must commit before anybody learns the rest
-     * @param announcements encoded {@link ThreadList}s by side, or empty arrays
-     */
-    private record Outcome(
-            List<StoredThread> changedThreads, Map<String, byte[]> announcements, DocumentResponse response) {
-        static Outcome fromResponse(DocumentResponse response) {
-            return new Outcome(List.of(), Map.of(), response);
-        }
-    }
-
-    private record Completion(Outcome outcome, List<LogRecord> checkpoints) {}
+    /** {@code outcome} is null if the task needs another turn. */
+    private record Turn(@Nullable Outcome outcome, List<LogRecord> checkpoints, long cachedBytes, long loadedBytes) {}
 
     /** {@code findRefusal} runs on the event loop, just before the append of changed threads. */
     private record Task(
-            Job job,
-            Function<CommentView, Outcome> query,
-            Supplier<Optional<Failure>> findRefusal,
-            Consumer<DocumentResponse> respond) {}
+            Job job, CommentQuery query, Supplier<Optional<Failure>> findRefusal, Consumer<DocumentResponse> respond) {}
 
     private final EventLoop loop;
     private final DocumentLog document;
+    private final CacheReservation cacheReservation;
     private final Runnable onStopped;
-    private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+    private final UserTurns<Task> changes = new UserTurns<>();
+    private final UserTurns<Task> reads = new UserTurns<>();
+    private boolean wasLastTaskChange;
 
     /** Only the running task uses it. */
-    private Map<String, AnchorTracker> trackersBySide = new TreeMap<>();
+    private Map<String, SideThreads> threadsBySide = new TreeMap<>();
 
+    private long reservedBytes;
+    private long lastLoadedBytes;
     private EventLoop.@Nullable Timer idleTimer;
     private long firstUncheckedSeq = NO_SEQ;
+
+    /** Whether a check for moved anchors is scheduled, queued or running. */
+    private boolean checkingMoves;
+
+    /** The user of the next check is the author of this entry. */
+    private byte[] lastUncheckedEntry = {};
+
     private boolean running;
     private boolean stopped;
 
-    CommentWorker(EventLoop loop, DocumentLog document, Runnable onStopped) {
+    CommentWorker(EventLoop loop, DocumentLog document, CacheReservation cacheReservation, Runnable onStopped) {
         this.loop = loop;
         this.document = document;
+        this.cacheReservation = cacheReservation;
         this.onStopped = onStopped;
     }
 
-    void listThreads(String userSide, Job job, Consumer<DocumentResponse> respond) {
-        addTask(new Task(
-                job,
-                view -> Outcome.fromResponse(createResponse(view, userSide, thread -> !thread.isDeleted())),
-                Optional::empty,
-                respond));
+    void listThreads(DocumentRequest.ListComments request, Job job, Consumer<DocumentResponse> respond) {
+        addTask(new Task(job, new CommentQuery.Listing(request), Optional::empty, respond));
     }
 
     void changeThreads(DocumentRequest.ChangeComments request, Job job, Consumer<DocumentResponse> respond) {
         long nowMillis = document.getStampClock().getTimeMillis();
-        addTask(new Task(job, view -> applyChange(view, request, nowMillis), () -> findRefusal(request), respond));
+        addTask(new Task(job, new CommentQuery.Change(request, nowMillis), () -> findRefusal(request), respond));
     }
 
-    /** Announces the threads to which entry {@code seq} or a later one brings text back. */
-    void checkMoves(long seq) {
-        scheduleMoveCheck(seq, MOVE_DELAY_NANOS);
+    /** Announces the threads to which {@code edit} or a later entry brings text back. */
+    void checkMoves(LogRecord.Edit edit) {
+        firstUncheckedSeq = Math.min(firstUncheckedSeq, edit.seq());
+        lastUncheckedEntry = edit.entry();
+        scheduleMoveCheck(MOVE_DELAY_NANOS);
     }
 
     @Override
     public void onClosed(Failure failure) {
         stop();
-        while (!tasks.isEmpty()) {
-            tasks.remove().respond().accept(failure);
+        for (Task task = pollTask(); task != null; task = pollTask()) {
+            task.respond().accept(failure);
         }
     }
 
@@ -132,152 +127,189 @@ final class CommentWorker implements DocumentLog.Listener {
         return document.canAppend() ? Optional.empty() : Optional.of(Failures.createBacklogFull());
     }
 
-    private static Outcome applyChange(CommentView view, DocumentRequest.ChangeComments request, long nowMillis) {
-        String userSide = request.commenter().side();
-        ThreadEditor.Result result;
-        try {
-            result = new ThreadEditor(view, request.commenter(), request.changeId(), nowMillis)
-                    .applyChange(CommentChange.readFrom(new ByteReader(request.change())));
-        } catch (ThreadEditor.RefusedException refusal) {
-            return Outcome.fromResponse(refusal.toFailure());
-        }
-        Predicate<CommentThread> isAnswered = thread -> result.answeredIds().contains(thread.id());
-        Map<String, byte[]> announcements = new TreeMap<>();
-        for (StoredThread stored : result.changedThreads()) {
-            announcements.computeIfAbsent(
-                    stored.thread().side(), side -> encodeAnnouncement(view, view.locateThreads(side, isAnswered)));
-        }
-        return new Outcome(result.changedThreads(), announcements, createResponse(view, userSide, isAnswered));
-    }
-
-    private static Outcome findMoves(CommentView view, long firstSeq) {
-        Map<String, byte[]> announcements = new TreeMap<>();
-        for (String side : view.reader.getComments().listSides()) {
-            List<CommentThread> moved = view.locateMovedThreads(side, firstSeq);
-            if (!moved.isEmpty()) {
-                announcements.put(side, encodeAnnouncement(view, moved));
-            }
-        }
-        return new Outcome(List.of(), announcements, new DocumentResponse.Committed(0));
-    }
-
-    private static byte[] encodeAnnouncement(CommentView view, List<CommentThread> threads) {
-        byte[] encoded = new ThreadList(view.seq, threads).toBytes();
-        return encoded.length <= MAX_ANNOUNCED_BYTES ? encoded : new byte[0];
-    }
-
-    private static DocumentResponse createResponse(
-            CommentView view, String userSide, Predicate<CommentThread> isSelected) {
-        List<CommentThread> threads = CommentThread.listReadableSides(userSide).stream()
-                .flatMap(side -> view.locateThreads(side, isSelected).stream())
-                .sorted(Comparator.comparingInt(CommentThread::start)
-                        .thenComparingLong(thread -> thread.isDeleted()
-                                ? 0
-                                : thread.comments().get(0).timeMillis())
-                        .thenComparingLong(CommentThread::id))
-                .toList();
-        return DocumentResponse.Comments.fromList(new ThreadList(view.seq, threads));
-    }
-
-    private void scheduleMoveCheck(long seq, long delayNanos) {
-        if (firstUncheckedSeq == NO_SEQ) {
+    private void scheduleMoveCheck(long delayNanos) {
+        if (!checkingMoves && !stopped && firstUncheckedSeq != NO_SEQ) {
+            checkingMoves = true;
             loop.schedule(delayNanos, this::startMoveCheck);
         }
-        firstUncheckedSeq = Math.min(firstUncheckedSeq, seq);
     }
 
     private void startMoveCheck() {
-        long firstSeq = firstUncheckedSeq;
         if (stopped) {
             return;
         }
-        if (running && tasks.stream().anyMatch(task -> task.job().getUser().equals(Job.NO_USER))) {
-            loop.schedule(MOVE_DELAY_NANOS, this::startMoveCheck);
-            return;
-        }
+        long firstSeq = firstUncheckedSeq;
         firstUncheckedSeq = NO_SEQ;
-        addTask(new Task(
-                Job.createUnmetered(Job.NO_USER), view -> findMoves(view, firstSeq), Optional::empty, response -> {
-                    if (response instanceof Failure && !stopped) {
-                        scheduleMoveCheck(firstSeq, MOVE_RETRY_NANOS);
-                    }
-                }));
+        // Each turn has a metered job of this user.
+        Job job = Job.createUnmetered(
+                Entry.readFrom(new ByteReader(lastUncheckedEntry)).user());
+        addTask(new Task(job, new CommentQuery.MoveCheck(firstSeq), Optional::empty, response -> {
+            checkingMoves = false;
+            if (response instanceof Failure) {
+                firstUncheckedSeq = Math.min(firstUncheckedSeq, firstSeq);
+                scheduleMoveCheck(MOVE_RETRY_NANOS);
+            } else {
+                scheduleMoveCheck(MOVE_DELAY_NANOS + MOVE_DELAY_NANOS_PER_LOADED_BYTE * lastLoadedBytes);
+            }
+        }));
+    }
+
+    private UserTurns<Task> getQueue(Task task) {
+        return task.query() instanceof CommentQuery.Change ? changes : reads;
     }
 
     private void addTask(Task task) {
-        if (tasks.size() >= MAX_QUEUED_TASK_COUNT) {
+        String user = task.job().getUser();
+        if (getQueue(task).countItems(user) >= MAX_USER_TASK_COUNT) {
             task.respond().accept(Failures.createOverloaded("too many requests for comments are waiting"));
             return;
         }
-        tasks.add(task);
+        getQueue(task).addLast(user, task);
         if (!running) {
             runNextTask();
         }
+    }
+
+    private @Nullable Task pollTask() {
+        Task task = (wasLastTaskChange ? reads : changes).pollItem();
+        if (task == null) {
+            return (wasLastTaskChange ? changes : reads).pollItem();
+        }
+        wasLastTaskChange = !wasLastTaskChange;
+        return task;
     }
 
     private void runNextTask() {
         if (idleTimer != null) {
             idleTimer.cancel();
         }
-        running = !stopped && !tasks.isEmpty();
-        if (!running) {
+        Task task = stopped ? null : pollTask();
+        running = task != null;
+        if (task == null) {
             idleTimer = stopped ? null : loop.schedule(IDLE_TIMEOUT_NANOS, this::stopIfIdle);
             return;
         }
-        Task task = tasks.remove();
-        long seq = document.getCommittedSeq();
-        String documentId = document.getDocumentId();
-        Map<String, AnchorTracker> trackers = trackersBySide;
-        document.getTasks()
-                .readCommitted(
-                        task.job(),
-                        TaskClass.CONTENT,
-                        reader -> {
-                            var view = new CommentView(reader, seq, trackers);
-                            return new Completion(task.query().apply(view), view.takeDueCheckpoints(documentId));
-                        },
-                        completion -> commitOutcome(task, completion),
-                        failure -> failTask(task, failure));
+        Job turnJob;
+        try {
+            task.job().requireActive();
+            // A turn is short, and has its own job, so that a caller who leaves cannot interrupt a replay that others
+            // share.
+            turnJob = document.getBudget().startJob(task.job().getUser(), 0);
+        } catch (BudgetException refusal) {
+            failTask(task, refusal.toFailure());
+            return;
+        }
+        startTurn(task, turnJob);
     }
 
-    private void commitOutcome(Task task, Completion completion) {
-        Outcome outcome = completion.outcome();
-        if (!outcome.changedThreads().isEmpty()) {
+    private void startTurn(Task task, Job turnJob) {
+        long seq = document.getCommittedSeq();
+        String documentId = document.getDocumentId();
+        Map<String, SideThreads> cache = threadsBySide;
+        document.getTasks()
+                .readCommitted(
+                        turnJob,
+                        TaskClass.CONTENT,
+                        reader -> {
+                            var view = new CommentView(reader, seq, cache);
+                            Outcome outcome = task.query().runTurn(view);
+                            return new Turn(
+                                    outcome,
+                                    view.takeDueCheckpoints(documentId, outcome == null),
+                                    view.estimateCachedBytes(),
+                                    view.getLoadedBytes());
+                        },
+                        turn -> {
+                            turnJob.close();
+                            finishTurn(task, turn);
+                        },
+                        failure -> {
+                            turnJob.close();
+                            // A user who exceeds a share must not make the others read the threads again. That refusal
+                            // precedes every change of a cached thread.
+                            if (failure.code() != ErrorCode.RATE_LIMITED) {
+                                discardCache();
+                            }
+                            failTask(task, failure);
+                        });
+    }
+
+    private void finishTurn(Task task, Turn turn) {
+        lastLoadedBytes = turn.loadedBytes();
+        reserveCache(turn.cachedBytes());
+        Outcome outcome = turn.outcome();
+        if (outcome != null && !outcome.changedThreads().isEmpty()) {
             Optional<Failure> refusal = task.findRefusal().get();
             if (refusal.isPresent()) {
-                failTask(task, refusal.get());
+                abandonChange(task, refusal.get());
                 return;
             }
             document.appendRecord(new LogRecord.CommentThreads(document.getDocumentId(), outcome.changedThreads()));
         }
-        for (LogRecord checkpoint : completion.checkpoints()) {
+        for (LogRecord checkpoint : turn.checkpoints()) {
             if (document.canAppend()) {
                 document.appendRecord(checkpoint);
             }
         }
-        if (outcome.changedThreads().isEmpty()) {
+        if (outcome == null) {
+            continueTask(task);
+        } else if (outcome.changedThreads().isEmpty()) {
             finishTask(task, outcome);
         } else {
-            document.awaitCommit(() -> finishTask(task, outcome), failure -> failTask(task, failure));
+            document.awaitCommit(() -> finishTask(task, outcome), failure -> abandonChange(task, failure));
         }
     }
 
+    /** Waits for the checkpoints, from which the next turn continues if the cache has been discarded. */
+    private void continueTask(Task task) {
+        if (!document.canAppend()) {
+            failTask(task, Failures.createBacklogFull());
+            return;
+        }
+        document.awaitCommit(
+                () -> {
+                    getQueue(task).addFirst(task.job().getUser(), task);
+                    runNextTask();
+                },
+                failure -> failTask(task, failure));
+    }
+
     private void finishTask(Task task, Outcome outcome) {
-        outcome.announcements().forEach(document::announceComments);
+        outcome.announcementsBySide()
+                .forEach((side, announcement) ->
+                        document.announceComments(side, announcement.threads(), announcement.firstAbsentSeq()));
         task.respond().accept(outcome.response());
         runNextTask();
     }
 
+    /** The cache has threads that were not logged. */
+    private void abandonChange(Task task, Failure failure) {
+        discardCache();
+        failTask(task, failure);
+    }
+
     private void failTask(Task task, Failure failure) {
-        // The cache may hold the anchor of a thread that was not logged.
-        trackersBySide = new TreeMap<>();
         task.respond().accept(failure);
         // A closed shard fails each task at once, which must not nest.
         loop.execute(this::runNextTask);
     }
 
+    private void reserveCache(long byteCount) {
+        cacheReservation.releaseBytes(reservedBytes);
+        boolean isReserved =
+                !stopped && byteCount > 0 && cacheReservation.tryReserveBytes(document.getBudget(), byteCount);
+        reservedBytes = isReserved ? byteCount : 0;
+        if (!isReserved) {
+            threadsBySide = new TreeMap<>();
+        }
+    }
+
+    private void discardCache() {
+        reserveCache(0);
+    }
+
     private void stopIfIdle() {
-        if (firstUncheckedSeq == NO_SEQ) {
+        if (!checkingMoves) {
             stop();
         }
     }
@@ -285,6 +317,7 @@ final class CommentWorker implements DocumentLog.Listener {
     private void stop() {
         if (!stopped) {
             stopped = true;
+            discardCache();
             onStopped.run();
             document.removeListener(this);
         }

@@ -26,6 +26,7 @@ public final class CommentWorkers {
     private final EventLoop loop;
     private final ClusterLevel clusterLevel;
     private final Map<DocumentLog, CommentWorker> workers = new HashMap<>();
+    private final CacheReservation cacheReservation = new CacheReservation();
 
     public CommentWorkers(EventLoop loop, ClusterLevel clusterLevel) {
         this.loop = loop;
@@ -33,9 +34,10 @@ public final class CommentWorkers {
     }
 
     /** Call once the epoch is confirmed. */
-    public void listThreads(DocumentLog document, String userSide, Job job, Consumer<DocumentResponse> respond) {
+    public void listThreads(
+            DocumentLog document, DocumentRequest.ListComments request, Job job, Consumer<DocumentResponse> respond) {
         if (document.getCommittedHead().hasComments()) {
-            getWorker(document).listThreads(userSide, job, respond);
+            getWorker(document).listThreads(request, job, respond);
         } else {
             respond.accept(DocumentResponse.Comments.fromList(new ThreadList(document.getCommittedSeq(), List.of())));
         }
@@ -55,7 +57,7 @@ public final class CommentWorkers {
     public void handleEdit(DocumentLog document, LogRecord.Edit edit) {
         if (AnchorTracker.mayReturnText(edit.provenance())
                 && (document.getCommittedHead().hasComments() || workers.containsKey(document))) {
-            getWorker(document).checkMoves(edit.seq());
+            getWorker(document).checkMoves(edit);
         }
     }
 
@@ -77,7 +79,7 @@ public final class CommentWorkers {
 
     private CommentWorker getWorker(DocumentLog document) {
         return workers.computeIfAbsent(document, key -> {
-            var worker = new CommentWorker(loop, document, () -> workers.remove(document));
+            var worker = new CommentWorker(loop, document, cacheReservation, () -> workers.remove(document));
             document.addListener(worker);
             return worker;
         });

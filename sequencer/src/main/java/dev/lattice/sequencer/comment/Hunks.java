@@ -59,6 +59,17 @@ final class Hunks {
         return hunks.subList(countLeadingHunks(hunk -> hunk.end <= start), countLeadingHunks(hunk -> hunk.start < end));
     }
 
+    /** Returns whether a hunk overlaps {@code [start, end]}, or borders on it. */
+    boolean touchesRange(int start, int end) {
+        int count = countLeadingHunks(hunk -> hunk.end < start);
+        return count < hunks.size() && hunks.get(count).start <= end;
+    }
+
+    /** Returns whether a character of {@code [start, end)} is deleted. */
+    boolean deletesFromRange(int start, int end) {
+        return countDeletedBefore(end) > countDeletedBefore(start);
+    }
+
     /** Returns the index in the result of the retained character at {@code index}. */
     int mapCharacter(int index) {
         int count = countLeadingHunks(hunk -> hunk.end <= index);
@@ -79,6 +90,16 @@ final class Hunks {
     Hunk findHunkAtResult(int resultIndex) {
         int count = countLeadingHunks(hunk -> hunk.getResultEnd() < resultIndex);
         return count < hunks.size() && hunks.get(count).resultIndex <= resultIndex ? hunks.get(count) : null;
+    }
+
+    private int countDeletedBefore(int index) {
+        int count = countLeadingHunks(hunk -> hunk.start < index);
+        if (count == 0) {
+            return 0;
+        }
+        Hunk last = hunks.get(count - 1);
+        int retainedLength = last.resultIndex - last.insertOffset;
+        return Math.min(index, last.end) - retainedLength;
     }
 
     /** {@code isLeading} must hold for a prefix of the hunks. */

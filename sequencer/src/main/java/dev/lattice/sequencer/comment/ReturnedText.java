@@ -9,10 +9,15 @@ import dev.lattice.sequencer.comment.Hunks.Hunk;
 import dev.lattice.store.DocumentReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Follows the declared sources of one entry through the log, to the entries that deleted their characters. */
@@ -23,6 +28,8 @@ final class ReturnedText {
     /** Bounds the time and the memory of one entry. The text that is not traced by then counts as new. */
     private static final long MAX_STEP_COUNT = 1_000_000;
 
+    private static final int BYTES_PER_STEP = 32;
+
     /** Characters that the entry inserts from {@code insertOffset}, at {@code [start, end)} of the current version. */
     private record Piece(int insertOffset, int start, int end) {}
 
@@ -30,15 +37,21 @@ final class ReturnedText {
 
     private record EditId(String clientId, long clientSeq) {}
 
+    private final WorkSlice slice;
     private final Entry entry;
     private final ArrayDeque<Source> laterSources;
     private final Map<EditId, List<Source>> sourcesByEdit = new HashMap<>();
-    private final Map<Long, List<Return>> returnsBySeq = new HashMap<>();
+
+    /** By their starts. Those of one entry do not overlap. */
+    private final Map<Long, NavigableMap<Integer, Return>> returnsBySeq = new TreeMap<>();
+
     private List<Piece> pieces = new ArrayList<>();
     private long stepCount;
 
     /** Reads the entries through {@code lastDeletionSeq}, which is at most {@code seq}, the number of {@code entry}. */
-    ReturnedText(DocumentReader reader, long seq, Entry entry, List<Source> sources, long lastDeletionSeq) {
+    ReturnedText(
+            DocumentReader reader, WorkSlice slice, long seq, Entry entry, List<Source> sources, long lastDeletionSeq) {
+        this.slice = slice;
         this.entry = entry;
         laterSources = sources.stream()
                 .filter(source -> !source.isCopy()
@@ -50,6 +63,12 @@ final class ReturnedText {
         while (!laterSources.isEmpty() && stepCount < MAX_STEP_COUNT) {
             reader.visitEntries(laterSources.element().address().seq(), lastDeletionSeq, this::followEntry);
         }
+        slice.addCost(stepCount);
+    }
+
+    /** Returns the entries that have deleted characters of the sources. */
+    Set<Long> listDeletionSeqs() {
+        return returnsBySeq.keySet();
     }
 
     /** Gives {@code anchor} those of its lost characters that the entry inserts with {@code hunks}. */
@@ -57,7 +76,8 @@ final class ReturnedText {
         int firstOffset = Integer.MAX_VALUE;
         int lastOffset = -1;
         for (Deletion lost : anchor.deletions) {
-            for (Return returned : returnsBySeq.getOrDefault(lost.seq(), List.of())) {
+            for (Return returned : listReturnsNear(lost)) {
+                slice.addCost(1);
                 int start = Math.max(lost.start(), returned.deletion.start());
                 int end = Math.min(lost.end(), returned.deletion.end());
                 if (start < end) {
@@ -77,13 +97,34 @@ final class ReturnedText {
         }
     }
 
+    /** Includes every return that overlaps {@code deletion}, and at most one other. */
+    private Collection<Return> listReturnsNear(Deletion deletion) {
+        NavigableMap<Integer, Return> returns = returnsBySeq.get(deletion.seq());
+        if (returns == null) {
+            return List.of();
+        }
+        int firstStart = Objects.requireNonNullElse(returns.floorKey(deletion.start()), deletion.start());
+        return returns.subMap(firstStart, deletion.end()).values();
+    }
+
+    /** Characters that an entry inserts twice return with the first of those sources. */
+    private void addReturn(Return returned) {
+        Deletion deletion = returned.deletion;
+        NavigableMap<Integer, Return> returns = returnsBySeq.computeIfAbsent(deletion.seq(), seq -> new TreeMap<>());
+        Map.Entry<Integer, Return> previous = returns.lowerEntry(deletion.end());
+        if (previous == null || previous.getValue().deletion.end() <= deletion.start()) {
+            returns.put(deletion.start(), returned);
+        }
+    }
+
     private boolean followEntry(long seq, Entry logged) {
         while (!laterSources.isEmpty() && laterSources.element().address().seq() < seq) {
             startSource(laterSources.remove());
         }
         Delta edit = DeltaCodec.decode(logged.delta());
         var hunks = new Hunks(edit);
-        stepCount += 1 + pieces.size();
+        slice.addCost(WorkSlice.estimateEntryCost(logged));
+        stepCount += 1 + pieces.size() + logged.delta().length / BYTES_PER_STEP;
         List<Piece> remaining = new ArrayList<>(pieces.size());
         for (Piece piece : pieces) {
             splitPiece(piece, seq, hunks, remaining);
@@ -135,11 +176,8 @@ final class ReturnedText {
             keepRange(piece, index, deletedStart, hunks, remaining);
             index = Math.min(piece.end, hunk.end());
             if (deletedStart < index) {
-                returnsBySeq
-                        .computeIfAbsent(seq, key -> new ArrayList<>(1))
-                        .add(new Return(
-                                new Deletion(seq, deletedStart, index),
-                                piece.insertOffset + deletedStart - piece.start));
+                addReturn(new Return(
+                        new Deletion(seq, deletedStart, index), piece.insertOffset + deletedStart - piece.start));
             }
         }
         keepRange(piece, index, piece.end, hunks, remaining);

@@ -6,12 +6,12 @@ import dev.lattice.protocol.comment.Comment;
 import dev.lattice.protocol.comment.CommentChange;
 import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.protocol.comment.Commenter;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.store.StoredThread;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,9 +21,6 @@ import java.util.stream.Stream;
 final class ThreadEditor {
     private static final int MAX_CHANGE_ID_COUNT = 1_000;
     private static final int MAX_QUOTE_LENGTH = 64;
-
-    /** A deleted thread keeps this much of the quota, which bounds their number. */
-    private static final int THREAD_OVERHEAD_BYTES = 32;
 
     /**
      * @param changedThreads to be logged in one record. Empty for a repetition
@@ -50,18 +47,21 @@ final class ThreadEditor {
     private final CommentView view;
     private final Commenter commenter;
     private final long changeId;
+    private final long firstSeq;
     private final long nowMillis;
 
-    ThreadEditor(CommentView view, Commenter commenter, long changeId, long nowMillis) {
+    /** The anchors of the sides that the request's user may read must be current. */
+    ThreadEditor(CommentView view, DocumentRequest.ChangeComments request, long nowMillis) {
         this.view = view;
-        this.commenter = commenter;
-        this.changeId = changeId;
+        this.commenter = request.commenter();
+        this.changeId = request.changeId();
+        this.firstSeq = request.firstSeq();
         this.nowMillis = nowMillis;
     }
 
-    /** Applies {@code change} to the view, or throws a {@link RefusedException}. */
-    Result applyChange(CommentChange change) {
-        Set<Long> repeatedIds = streamReadableThreads()
+    /** Leaves the view as it is. Throws a {@link RefusedException}. */
+    Result computeChange(CommentChange change) {
+        Set<Long> repeatedIds = streamSideThreads()
                 .filter(stored -> stored.changeIds().contains(changeId))
                 .map(stored -> stored.thread().id())
                 .collect(Collectors.toSet());
@@ -70,7 +70,7 @@ final class ThreadEditor {
         }
         List<StoredThread> changed = computeThreads(change);
         for (String side : CommentThread.listReadableSides(commenter.side())) {
-            storeThreads(
+            requireWithinLimits(
                     side,
                     changed.stream()
                             .filter(stored -> stored.thread().side().equals(side))
@@ -176,8 +176,8 @@ final class ThreadEditor {
         if (end > content.getLength() || splitsSurrogatePair(content, start) || splitsSurrogatePair(content, end)) {
             throw new RefusedException(
                     ErrorCode.MALFORMED_REQUEST,
-                    "The range from start=%d to end=%d must lie within the length=%d of seq=%d, and split no surrogate pair"
-                            .formatted(start, end, content.getLength(), seq));
+                    "The range from start=%d to end=%d must lie within version seq=%d, and split no surrogate pair"
+                            .formatted(start, end, seq));
         }
         var quote = new StringBuilder();
         for (int index = start;
@@ -193,38 +193,23 @@ final class ThreadEditor {
     }
 
     /** A change that adds no text succeeds also at a limit. */
-    private void storeThreads(String side, List<StoredThread> changed) {
-        Map<Long, StoredThread> threads = view.readThreads(side);
+    private void requireWithinLimits(String side, List<StoredThread> changed) {
+        SideThreads threads = view.readSide(side);
         long addedBytes = 0;
+        long addedCount = 0;
         for (StoredThread stored : changed) {
-            StoredThread previous = threads.put(stored.thread().id(), stored);
-            int byteCount = countBytes(stored);
+            StoredThread previous = threads.findThread(stored.thread().id());
+            int byteCount = SideThreads.countBytes(stored);
             requireWithinLimit("thread's byteCount", byteCount, CommentThread.MAX_BYTES);
-            addedBytes += byteCount - (previous == null ? 0 : countBytes(previous));
+            addedBytes += byteCount - (previous == null ? 0 : SideThreads.countBytes(previous));
+            addedCount += previous == null ? 1 : 0;
         }
         if (addedBytes > 0) {
             String owner = side.equals(CommentThread.SHARED) ? "shared comments' " : "private comments' ";
+            requireWithinLimit(owner + "byteCount", threads.getQuotaBytes() + addedBytes, CommentThread.MAX_SIDE_BYTES);
             requireWithinLimit(
-                    owner + "byteCount",
-                    threads.values().stream()
-                            .mapToLong(ThreadEditor::countBytes)
-                            .sum(),
-                    CommentThread.MAX_SIDE_BYTES);
-            requireWithinLimit(
-                    owner + "threadCount",
-                    threads.values().stream()
-                            .filter(stored -> !stored.thread().isDeleted())
-                            .count(),
-                    CommentThread.MAX_SIDE_COUNT);
+                    owner + "threadCount", threads.getLiveCount() + addedCount, CommentThread.MAX_SIDE_COUNT);
         }
-    }
-
-    /** Omits the revision, whose encoding grows with any change. */
-    private static int countBytes(StoredThread stored) {
-        return THREAD_OVERHEAD_BYTES
-                + stored.thread().comments().stream()
-                        .mapToInt(comment -> comment.toBytes().length)
-                        .sum();
     }
 
     private static void requireWithinLimit(String name, long value, long limit) {
@@ -247,8 +232,13 @@ final class ThreadEditor {
     }
 
     private Stream<StoredThread> streamReadableThreads() {
+        SideThreads shared = view.readSide(CommentThread.SHARED);
+        return streamSideThreads().filter(stored -> shared.isVisible(stored.thread(), firstSeq));
+    }
+
+    private Stream<StoredThread> streamSideThreads() {
         return CommentThread.listReadableSides(commenter.side()).stream()
-                .flatMap(side -> view.readThreads(side).values().stream());
+                .flatMap(side -> view.readSide(side).getThreads().stream());
     }
 
     private static int findCommentIndex(CommentThread thread, long commentId) {

@@ -25,7 +25,7 @@ record GenerationCheck(long generation, boolean isRequired, long requiredSeq) {
                         || request instanceof DocumentRequest.NameVersion
                         || request instanceof DocumentRequest.StoreConflict
                         || (request instanceof DocumentRequest.ChangeComments comments
-                                && CommentChange.isAddition(comments.change()))
+                                && CommentChange.findAddedSeq(comments.change()).isPresent())
                         || request instanceof DocumentRequest.Freeze,
                 requiredSeq);
     }

@@ -144,7 +144,11 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
 
     private void readPage(long afterSeq, int maxCount) {
         long generation = document.getGeneration();
-        long missingCount = Math.max(0, document.getCommittedSeq() - afterSeq);
+        long missingCount = document.getCommittedSeq() - afterSeq;
+        if (missingCount <= 0) {
+            respond.accept(new DocumentResponse.Entries(generation, document.getCommittedSeq() + 1, List.of()));
+            return;
+        }
         int count = (int) Math.min(missingCount, maxCount);
         List<byte[]> latestEntries = document.getLatestEntries(afterSeq, MAX_PAGE_BYTES);
         // In memory, entry 1 may only refer to its content.

@@ -152,8 +152,8 @@ public final class RequestSession implements LinkListener {
                     context,
                     documentId,
                     respond,
-                    confirmed -> context.commentWorkers()
-                            .listThreads(confirmed.document(), list.side(), respond.job(), respond));
+                    confirmed ->
+                            context.commentWorkers().listThreads(confirmed.document(), list, respond.job(), respond));
         } else if (request instanceof DocumentRequest.ChangeComments change) {
             LifecycleRequest.handleRequest(
                     context,

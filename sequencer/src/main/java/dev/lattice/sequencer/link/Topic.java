@@ -79,10 +79,11 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
-    public void onCommentsChanged(String side, byte[] threads) {
+    public void onCommentsChanged(String side, byte[] threads, long firstAbsentSeq) {
         for (Subscription subscription : subscriptions) {
             if (subscription.session.isWritable()) {
-                subscription.session.sendMessage(new OwnerMessage.CommentsChanged(subscription.id, side, threads));
+                subscription.session.sendMessage(
+                        new OwnerMessage.CommentsChanged(subscription.id, side, threads, firstAbsentSeq));
             } else {
                 subscription.missedCommentSides.add(side);
                 advanceSubscription(subscription);
@@ -145,8 +146,8 @@ final class Topic implements DocumentLog.Listener {
             subscription.missedConflicts = false;
         }
         if (!subscription.missedCommentSides.isEmpty()) {
-            subscription.missedCommentSides.forEach(
-                    side -> session.sendMessage(new OwnerMessage.CommentsChanged(subscription.id, side, new byte[0])));
+            subscription.missedCommentSides.forEach(side ->
+                    session.sendMessage(new OwnerMessage.CommentsChanged(subscription.id, side, new byte[0], 0)));
             subscription.missedCommentSides.clear();
         }
         if (subscription.missedPresence) {

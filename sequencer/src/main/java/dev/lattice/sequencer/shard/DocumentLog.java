@@ -49,7 +49,7 @@ public final class DocumentLog {
         default void onConflictsChanged(List<String> users, @Nullable MarkChanges changes, long oldestEditSeq) {}
 
         /** {@code threads} is an encoded list of the changed threads of {@code side}, or empty if any may have changed. */
-        default void onCommentsChanged(String side, byte[] threads) {}
+        default void onCommentsChanged(String side, byte[] threads, long firstAbsentSeq) {}
 
         /** This node no longer serves the document, or the document was deleted. */
         void onClosed(Failure failure);
@@ -231,8 +231,8 @@ public final class DocumentLog {
         listeners.forEach(listener -> listener.onConflictsChanged(users, changes, oldestEditSeq));
     }
 
-    public void announceComments(String side, byte[] threads) {
-        listeners.forEach(listener -> listener.onCommentsChanged(side, threads));
+    public void announceComments(String side, byte[] threads, long firstAbsentSeq) {
+        listeners.forEach(listener -> listener.onCommentsChanged(side, threads, firstAbsentSeq));
     }
 
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */

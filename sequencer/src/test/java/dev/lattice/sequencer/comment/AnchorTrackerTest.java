@@ -2,6 +2,7 @@ package dev.lattice.sequencer.comment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
@@ -11,6 +12,7 @@ import dev.lattice.protocol.Declaration.Source;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.comment.Comment;
 import dev.lattice.protocol.comment.CommentThread;
@@ -21,11 +23,14 @@ import dev.lattice.store.StoredThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,7 +41,7 @@ class AnchorTrackerTest {
     private final List<LogRecord> log = new ArrayList<>();
     private final StringBuilder text = new StringBuilder();
     private final Map<Long, StoredThread> threads = new TreeMap<>();
-    private AnchorTracker tracker = new AnchorTracker(Optional.empty());
+    private AnchorTracker tracker = new AnchorTracker(List.of(), Optional.empty());
     private char nextCharacter = '一';
 
     @ParameterizedTest
@@ -68,8 +73,7 @@ class AnchorTrackerTest {
                 Delta.builder().insert("abcdefg").delete(1).build(),
                 List.of(new Source(0, false, Address.inVersion(1, 0, 7))));
         assertThat(readThreadTexts()).containsExactly("cde");
-        assertThat(tracker.hasMovedSince(1, 3)).isTrue();
-        assertThat(tracker.hasMovedSince(1, 4)).isFalse();
+        assertThat(getAnchor(1).movedSeq).isEqualTo(3);
     }
 
     @Test
@@ -105,6 +109,176 @@ class AnchorTrackerTest {
         assertThat(readThreadTexts()).containsExactly(isFollowed ? "shall not compete" : "");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 4", "9, 4"})
+    void comparesNoGuessWithAQuoteOfWhichAPartWasHidden(int index, int length) {
+        createDocument("4.1M is: 4.1M our floor.");
+        addThread(0, 24);
+        appendEdit("alice", Delta.deleteAt(index, length), List.of());
+        appendEdit("sam", Delta.deleteAt(0, 20), List.of());
+        appendGuess("sam", 2, Delta.insertAt(0, "4.1M is: 4.1M our floor."));
+        assertThat(readThreadTexts()).containsExactly("");
+    }
+
+    /** Release 0.5.0 stored such threads, and any editor's insert could confirm their quotes. */
+    @Test
+    void comparesNothingWithAQuoteThatWasDeletedBeforeItsThreadWasStarted() {
+        createDocument("4.1M is our floor.");
+        appendEdit("alice", Delta.deleteAt(0, 18), List.of());
+        var comment = new Comment(1, "sam", "Sam", 1, "?", false);
+        addThread(new StoredThread(
+                CommentThread.createThread("", 0, 18, false, List.of(comment)), 1, "4.1M is our floor.", List.of()));
+        appendGuess("alice", 1, Delta.insertAt(0, "4.1M is our floor."));
+        assertThat(readThreadTexts()).containsExactly("");
+    }
+
+    @Test
+    void comparesNoSuggestedTextWithAQuote() {
+        createDocument("4.1M is our floor.");
+        addThread(0, 18);
+        appendEdit("alice", Delta.deleteAt(0, 18), List.of());
+        appendGuess("alice", 1, Delta.insertAt(0, "4.1M is our floor.", Attributes.of("ins", "a:sam")));
+        assertThat(readThreadTexts()).containsExactly("");
+    }
+
+    @Test
+    void followsAMoveAfterAHiddenChangeBeyondTheQuote() {
+        String passage = createText(100);
+        createDocument(passage);
+        addThread(0, 100);
+        appendEdit("alice", Delta.deleteAt(80, 1), List.of());
+        appendEdit("sam", Delta.deleteAt(0, 99), List.of());
+        appendGuess("sam", Long.MAX_VALUE, Delta.insertAt(0, passage.substring(0, 80)));
+        assertThat(readThreadTexts()).containsExactly(passage.substring(0, 80));
+    }
+
+    @Test
+    void ignoresACheckpointOfThePreviousRelease() {
+        createDocument("abcdefg");
+        addThread(2, 5);
+        appendEdit("alice", Delta.deleteAt(1, 5), List.of());
+        byte[] checkpoint = new ByteWriter()
+                .writeList(
+                        List.of(1),
+                        (writer, id) -> writer.writeVarint(id)
+                                .writeVarint(2)
+                                .writeVarint(0)
+                                .writeVarint(1)
+                                .writeVarint(0)
+                                .writeVarint(2)
+                                .writeString("alice"))
+                .toByteArray();
+        tracker = new AnchorTracker(threads.values(), Optional.of(checkpoint));
+        assertThat(readThreadTexts()).containsExactly("");
+    }
+
+    @Test
+    void knowsTheVersionsThatLackItsText() {
+        createDocument("abcdefg");
+        addThread(2, 5);
+        appendEdit("alice", Delta.deleteAt(2, 1), List.of());
+        appendEdit("alice", Delta.deleteAt(1, 4), List.of());
+        appendEdit("alice", Delta.insertAt(0, "X"), List.of());
+        appendEdit("alice", Delta.insertAt(0, "bdef"), List.of(new Source(0, false, Address.inVersion(2, 1, 4))));
+        advanceAnchors();
+        tracker = new AnchorTracker(threads.values(), tracker.takeDueCheckpoint(true));
+        assertThat(LongStream.rangeClosed(1, 6).filter(getAnchor(1)::isAbsentAt))
+                .containsExactly(3L, 4L);
+    }
+
+    /** Threads start at different versions, and each entry changes both ends of the text. */
+    @ParameterizedTest
+    @CsvSource({"100, 1000", "1000, 1000", "100, 10000", "1000, 10000", "10000, 100000"})
+    void costGrowsWithTheSumOfThreadsAndEntries(int threadCount, int entryCount) {
+        createDocument("-" + "abcd".repeat(threadCount) + "-");
+        for (int index = 0; index < entryCount; index++) {
+            if (index < threadCount) {
+                addThread(2 + 4 * index, 4 + 4 * index);
+            }
+            appendEdit(
+                    "bob",
+                    Delta.builder()
+                            .insert("+")
+                            .delete(1)
+                            .retain(4 * threadCount)
+                            .insert("+")
+                            .delete(1)
+                            .build(),
+                    List.of());
+        }
+        List<Long> costs = advanceAnchors();
+        assertThat(costs.stream().mapToLong(Long::longValue).sum()).isLessThan(10L * entryCount);
+        assertThat(readThreadTexts()).containsOnly("bc");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 10000", "1000, 10000", "100, 100000", "1000, 100000", "10000, 3900000"})
+    @Timeout(60)
+    void costGrowsWithTheSumOfQuotesAndInsertedText(int threadCount, int insertedLength) {
+        createDocument("");
+        for (int index = 0; index < threadCount; index++) {
+            String quote = "a".repeat(11 + index % 53) + createText(1);
+            appendEdit("sam", Delta.insertAt(0, quote), List.of());
+            addThread(0, quote.length());
+        }
+        appendEdit("sam", Delta.deleteAt(0, text.length() - 1), List.of());
+        advanceAnchors();
+        appendGuess("sam", 1, Delta.insertAt(0, "a".repeat(insertedLength) + "一"));
+        assertThat(advanceAnchors()).hasSize(1).allMatch(cost -> cost < 2L * insertedLength + 64L * threadCount);
+        assertThat(readThreadTexts()).filteredOn(covered -> !covered.isEmpty()).containsExactly("a".repeat(11) + "一");
+    }
+
+    @Test
+    void longReplayAndOldSourcesTakeBoundedSlices() {
+        createDocument("abcdefg");
+        addThread(2, 5);
+        for (int count = 0; count < 20_000; count++) {
+            appendEdit("bob", Delta.insertAt(7, "x"), List.of());
+        }
+        appendEdit("alice", Delta.deleteAt(2, 1), List.of());
+        for (int count = 0; count < 30; count++) {
+            appendEdit("sam", Delta.insertAt(9, "a"), List.of(new Source(0, false, Address.inVersion(1, 0, 1))));
+        }
+        assertThat(advanceAnchors()).hasSizeGreaterThan(2).allMatch(cost -> cost < 1.2 * WorkSlice.MAX_COST);
+        assertThat(readThreadTexts()).containsExactly("de");
+    }
+
+    /** The tree moves anchors together, and a replay of one thread moves it alone. */
+    @Test
+    void rangeDependsOnNoOtherThread() {
+        var random = new SplittableRandom(1);
+        createDocument(createText(300));
+        for (int step = 0; step < 600; step++) {
+            int start = random.nextInt(text.length() - 1);
+            int length = Math.min(random.nextInt(8), text.length() - 1 - start);
+            if (step % 5 == 0 && length > 0) {
+                addThread(start, start + length);
+            } else {
+                int gap = random.nextInt(text.length() - start - length);
+                appendEdit(
+                        "bob",
+                        Delta.builder()
+                                .retain(start)
+                                .insert(createText(random.nextInt(5)))
+                                .delete(length)
+                                .retain(gap)
+                                .insert(createText(2))
+                                .build(),
+                        List.of());
+            }
+        }
+        advanceAnchors();
+        AnchorTracker together = tracker;
+        for (StoredThread stored : threads.values()) {
+            tracker = new AnchorTracker(List.of(stored), Optional.empty());
+            advanceAnchors();
+            assertThat(together.findAnchor(stored.thread().id()))
+                    .usingRecursiveComparison()
+                    .ignoringFields("leafIndex")
+                    .isEqualTo(getAnchor(stored.thread().id()));
+        }
+    }
+
     /** Whole threads are cut, pasted, dragged, deleted key by key and brought back, while others type between them. */
     @Test
     void keepsItsCharactersThroughRandomCutsAndUndos() {
@@ -122,10 +296,11 @@ class AnchorTrackerTest {
             appendEdit("bob", Delta.insertAt(0, "x"), List.of());
         }
         assertThat(readThreadTexts()).containsExactly("");
-        tracker = new AnchorTracker(Optional.of(tracker.takeDueCheckpoint().orElseThrow()));
+        tracker = new AnchorTracker(
+                threads.values(), Optional.of(tracker.takeDueCheckpoint(false).orElseThrow()));
         appendEdit("alice", Delta.insertAt(9, "bcdef"), List.of(new Source(0, false, Address.inVersion(1, 1, 5))));
         assertThat(readThreadTexts()).containsExactly("cde");
-        assertThat(tracker.takeDueCheckpoint()).isEmpty();
+        assertThat(tracker.takeDueCheckpoint(false)).isEmpty();
     }
 
     private void runSchedule(long seed) {
@@ -175,7 +350,7 @@ class AnchorTrackerTest {
                         .isEmpty();
                 appendEdit("alice", Delta.insertAt(pickIndexBetweenQuotes(random, quotes), passage), sources);
             }
-            tracker = random.nextInt(4) == 0 ? new AnchorTracker(Optional.empty()) : tracker;
+            tracker = random.nextInt(4) == 0 ? new AnchorTracker(threads.values(), Optional.empty()) : tracker;
             assertThat(readThreadTexts()).as("seed=%d", seed).isEqualTo(quotes);
         }
     }
@@ -205,13 +380,18 @@ class AnchorTrackerTest {
 
     private void addThread(int start, int end) {
         var comment = new Comment(threads.size() + 1, "alice", "Alice", 0, "Why?", false);
-        threads.put(
-                comment.id(),
-                new StoredThread(
-                        CommentThread.createThread("", start, end, false, List.of(comment)),
-                        log.size(),
-                        text.substring(start, end),
-                        List.of()));
+        addThread(new StoredThread(
+                CommentThread.createThread("", start, end, false, List.of(comment)),
+                log.size(),
+                text.substring(start, Math.min(end, start + 64)),
+                List.of()));
+    }
+
+    private void addThread(StoredThread stored) {
+        threads.put(stored.thread().id(), stored);
+        tracker.adoptAnchor(
+                new AnchorTracker(List.of(stored), Optional.empty()),
+                stored.thread().id());
     }
 
     private void appendEdit(String user, Delta edit, List<Source> sources) {
@@ -220,6 +400,10 @@ class AnchorTrackerTest {
                 edit,
                 Declaration.createPlain(log.size(), log.size(), null)
                         .withReferences(Declaration.References.fromSources(sources)));
+    }
+
+    private void appendGuess(String user, long firstReadableSeq, Delta edit) {
+        appendEntry(user, edit, Declaration.derive(log.size(), log.size()).withFirstReadableSeq(firstReadableSeq));
     }
 
     /** The entry's {@code clientSeq} is its {@code seq}. */
@@ -241,12 +425,27 @@ class AnchorTrackerTest {
                 false));
     }
 
-    private List<String> readThreadTexts() {
+    private Anchor getAnchor(long threadId) {
+        return Objects.requireNonNull(tracker.findAnchor(threadId));
+    }
+
+    /** Returns the cost of each slice. */
+    private List<Long> advanceAnchors() {
         var reader = new DocumentReader(new StoredDocument(DOCUMENT_ID, value -> () -> value), 0, DOCUMENT_ID, log);
-        tracker.advanceAnchors(reader, threads, log.size());
-        return threads.values().stream()
-                .map(tracker::locateThread)
-                .map(thread -> text.substring(thread.start(), thread.end()))
+        List<Long> costs = new ArrayList<>();
+        for (boolean isCurrent = false; !isCurrent; ) {
+            var slice = new WorkSlice();
+            isCurrent = tracker.advanceAnchors(reader, log.size(), slice);
+            costs.add(slice.getCost());
+        }
+        return costs;
+    }
+
+    private List<String> readThreadTexts() {
+        advanceAnchors();
+        return threads.keySet().stream()
+                .map(this::getAnchor)
+                .map(anchor -> text.substring(anchor.start, anchor.end))
                 .toList();
     }
 }

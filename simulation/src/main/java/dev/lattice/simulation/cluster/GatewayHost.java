@@ -12,7 +12,9 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.budget.FairQueue;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.testkit.SimulatedProcess;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -89,6 +91,7 @@ public final class GatewayHost extends Host {
                         process,
                         cluster.getNetwork().attachProcess(process),
                         process.createExecutor(),
+                        new TaskQueue(process, process.createExecutor(), new FairQueue(2, 1)),
                         new GatewayMetrics(cluster.getContext().getMetrics()),
                         budget,
                         new UploadStore(budget)),
