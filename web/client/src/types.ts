@@ -166,7 +166,7 @@ export interface DocumentEvents {
   storageError: LatticeError;
   /** The edit store works again. */
   storageRestored: undefined;
-  /** `isRecovering` or the result of `getRecoveredTexts` has changed. */
+  /** `isRecovering` or the result of `getRecoveredTexts` or `getDeferredTexts` has changed. */
   recovery: undefined;
 }
 
@@ -233,12 +233,17 @@ export interface LatticeDocument {
    * first call, only these calls count an entry as displayed.
    */
   setDisplayedSeq(seq: number): void;
-  /** Resolves when all edits made so far are saved. Rejects if one is refused, or if the document stops first. */
+  /**
+   * Resolves when all edits made so far are saved, including those of closed tabs. Rejects if one is refused or deferred, or if the
+   * document stops first. An earlier refusal of a closed tab's edits rejects the next call, unless it was dismissed.
+   */
   waitUntilSaved(): Promise<void>;
   /** Returns the edits that are not known to be saved, in order. */
   getPendingEdits(): Delta[];
   /** Returns the inserted text of each closed tab whose unsaved edits this copy has saved. */
   getRecoveredTexts(): string[];
+  /** Returns the inserted text of each closed tab whose edits stay in the edit store, because the token's role cannot edit. */
+  getDeferredTexts(): string[];
   /** Returns the rejections that have not been dismissed, including those from before a reload. */
   getRejections(): readonly Rejection[];
   dismissRejections(): void;

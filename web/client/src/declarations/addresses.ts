@@ -151,7 +151,7 @@ export function omitSharedDeletions({ edit, deletedAddresses }: LocatedEdit, oth
 }
 
 /** Returns whether the spans from the first to the last change of two edits with one base overlap or adjoin. */
-function hasAdjacentExtent(left: Edit, right: Edit): boolean {
+export function hasAdjacentExtent(left: Edit, right: Edit): boolean {
   return left.index <= right.index + right.baseLength && right.index <= left.index + left.baseLength;
 }
 

@@ -1,5 +1,6 @@
 // A line's format is stored on its newline, but its users expect it to stay with its text. When one of them splits or joins
 // lines while another formats, splits or joins them, transformation gives some text another line's newline and format.
+import { formatMark, isSuggestionKey, listSuggestionMarks } from "../suggestions/marks.js";
 import { findPartitionIndex } from "../util/binary-search.js";
 import { Delta, type Attributes, type Op } from "./delta.js";
 import { Edit, getOpLength, type RangeReader } from "./edit.js";
@@ -27,7 +28,7 @@ export interface ConcurrentEdits {
 }
 
 export interface LineFormatRepair {
-  /** Applies to the merged content, and only sets line attributes. It is usually empty. */
+  /** Applies to the merged content, and only sets line attributes and their suggestion marks. It is usually empty. */
   readonly edit: Edit;
   /** Whether it sets a value that the local side chose, and not only values of the base or the remote side. */
   readonly setsLocalValue: boolean;
@@ -95,13 +96,15 @@ export function computeLineFormatRepair(edits: ConcurrentEdits, prefersLocal: bo
     // After a remote split or join, the remote value may be a copy that its own repair is about to correct.
     const localWins =
       prefersLocal || (baseLine && remote.transformPosition(baseLine.newlineIndex, false) !== remoteLine!.newlineIndex);
-    for (const key of new Set([line, remoteLine, localLine].flatMap((source) => Object.keys(source?.format ?? {})))) {
-      if (STRUCTURE_KEYS.has(key) || getAttributeScope(key) !== "line") continue;
-      const isChangedIn = (side: Line | undefined) => side && (!baseLine || side.format[key] !== baseLine.format[key]);
-      const takesLocal = isChangedIn(localLine) && (localWins || !isChangedIn(remoteLine));
-      const value = (takesLocal ? localLine : remoteLine)!.format[key];
-      if (value === line.format[key]) continue;
-      change[key] = value ?? null;
+    const [current, baseFormat, remoteFormat, localFormat] = [line, baseLine, remoteLine, localLine].map(
+      (source) => source && selectTextFormat(source.format),
+    );
+    for (const key of Object.keys({ ...current, ...remoteFormat, ...localFormat })) {
+      const isChangedIn = (side: Attributes | undefined) => side && (!baseFormat || side[key] !== baseFormat[key]);
+      const takesLocal = isChangedIn(localFormat) && (localWins || !isChangedIn(remoteFormat));
+      const value = (takesLocal ? localFormat : remoteFormat)![key];
+      if (value === current![key]) continue;
+      change[key] = isSuggestionKey(key) ? replaceTextChanges(line.format, key, value) : (value ?? null);
       setsLocalValue ||= takesLocal === true;
     }
   }
@@ -109,6 +112,29 @@ export function computeLineFormatRepair(edits: ConcurrentEdits, prefersLocal: bo
   for (const { start, newlineIndex } of lines) repair.retain(newlineIndex - start).retain(1, changes.pop());
   const edit = Edit.fromOps(repair.chop().ops);
   return { edit, setsLocalValue, firstLineStart: lines.find(({ newlineIndex }) => newlineIndex >= edit.index)!.start };
+}
+
+function followsText(key: string): boolean {
+  return !STRUCTURE_KEYS.has(key) && getAttributeScope(key) === "line";
+}
+
+/** Returns the attributes of a newline that belong to its line's text. Without its mark, a suggested format would be a direct one. */
+function selectTextFormat(attributes: Attributes): Attributes {
+  const format = Object.fromEntries(Object.entries(attributes).filter(([key]) => followsText(key)));
+  for (const mark of listSuggestionMarks(attributes)) {
+    const changes = new Map([...mark.changes].filter(([key]) => followsText(key)));
+    if (changes.size > 0) Object.assign(format, formatMark({ ...mark, changes }));
+  }
+  return format;
+}
+
+/** Returns the value of the mark `markKey` of a newline with `attributes`, after its changes that follow the text become those of `value`. */
+function replaceTextChanges(attributes: Attributes, markKey: string, value: unknown): unknown {
+  const [oldMark] = listSuggestionMarks({ [markKey]: attributes[markKey] ?? null });
+  const [newMark] = listSuggestionMarks({ [markKey]: value ?? null });
+  const keptChanges = [...(oldMark?.changes ?? [])].filter(([key]) => !followsText(key));
+  const changes = new Map([...keptChanges, ...(newMark?.changes ?? [])]);
+  return changes.size === 0 ? null : formatMark({ ...(newMark ?? oldMark)!, changes })[markKey];
 }
 
 /**

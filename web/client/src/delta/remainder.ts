@@ -14,6 +14,15 @@ export function areEditsEqual(left: Edit, right: Edit): boolean {
 
 /** Returns whether `outer` inserts all text of `inner` in order, and deletes and formats at least as much. */
 export function containsEdit(outer: Edit, inner: Edit): boolean {
+  return (
+    containsInsertedText(outer, inner) &&
+    outer.deletedLength >= inner.deletedLength &&
+    getFormattedLength(outer) >= getFormattedLength(inner)
+  );
+}
+
+/** Returns whether `outer` inserts all text of `inner` in order. */
+export function containsInsertedText(outer: Edit, inner: Edit): boolean {
   const [outerText, innerText] = [outer, inner].map(({ ops }) =>
     ops.map((op) => (op.insert as string | undefined) ?? "").join(""),
   );
@@ -22,7 +31,7 @@ export function containsEdit(outer: Edit, inner: Edit): boolean {
     index = outerText!.indexOf(character, index) + 1;
     if (index === 0) return false;
   }
-  return outer.deletedLength >= inner.deletedLength && getFormattedLength(outer) >= getFormattedLength(inner);
+  return true;
 }
 
 /** Returns the edit that turns the result of `applied` into that of `expected`. Both apply to what `readBase` reads. */

@@ -32,11 +32,11 @@ export class InitialLoad {
   }
 
   /** A failure of `recovery` that stops the document calls `fail` first. */
-  handleContent(recovery: Promise<void> | undefined): void {
+  handleContent(recovery: Promise<unknown> | undefined): void {
     this.#hasContent = true;
     this.#timer.setDelay(MAX_RECOVERY_WAIT_MILLIS);
     if (recovery === undefined) this.#completion.resolve();
-    else void recovery.catch(() => undefined).then(() => this.#completion.resolve());
+    else void recovery.then(() => this.#completion.resolve());
   }
 
   fail(error: LatticeError): void {

@@ -3,6 +3,7 @@ import { ConflictList } from "../conflicts/conflict-list.js";
 import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
+import type { Content } from "../delta/line-format-repair.js";
 import { prepareEdit, requireInitialSchema } from "../delta/prepare-edit.js";
 import { getRunText } from "../delta/runs.js";
 import { LatticeError } from "../errors.js";
@@ -16,6 +17,7 @@ import type { StoredMark } from "../storage/edit-store.js";
 import { RecordWriter } from "../storage/record-writer.js";
 import { Recovery } from "../storage/recovery.js";
 import { StoreMonitor } from "../storage/store-monitor.js";
+import type { Resubmission } from "../sync/resubmission.js";
 import { Session, type SessionListener } from "../sync/session.js";
 import { SyncState, type PendingEdit } from "../sync/sync-state.js";
 import type * as Api from "../types.js";
@@ -91,7 +93,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.comments = new CommentList(client, this.#state, {
       id,
       getLength: () => this.getLength(),
-      waitUntilSaved: () => this.waitUntilSaved(),
+      waitUntilSaved: () => this.#waitForPendingEdits(),
       isConnected: () => this.#session.stream.isConnected,
       handleCommentsChange: () => this.emit("comments", undefined),
     });
@@ -124,7 +126,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   get status(): Api.DocumentStatus {
     if (this.error !== null && this.error.code !== "closed") return "error";
     if (!this.#session.stream.isConnected) return "offline";
-    if (this.#state.pendingEdits.length > 0 || this.isRecovering) return "saving";
+    if (this.#state.pendingEdits.length > 0 || this.isRecovering || this.#recovery?.hasScanned === false)
+      return "saving";
     if (this.seq >= this.#lastMissedSeq) return "saved";
     return this.#reportedStatus;
   }
@@ -138,7 +141,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   get isRecovering(): boolean {
-    return this.#recovery?.isBusy ?? false;
+    return this.#recovery !== null && (this.#recovery.isActive || this.#recovery.deferredRecords.length > 0);
   }
 
   /** Connects, and resolves when the content has arrived. Closes the document if that fails. */
@@ -216,8 +219,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   async waitUntilSaved(): Promise<void> {
-    // Edits are saved in order, and a rejection covers every later edit, so the last promise stands for all.
-    await Promise.all([this.#state.pendingEdits.at(-1)?.saved.promise, this.#recovery?.waitUntilDone()]);
+    await Promise.all([this.#waitForPendingEdits(), this.#recovery?.waitUntilSaved()]);
   }
 
   getPendingEdits(): Delta[] {
@@ -228,12 +230,17 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#recovery?.savedEdits.map((edits) => getInsertedText(edits.map((edit) => edit.toDelta()))) ?? [];
   }
 
+  getDeferredTexts(): string[] {
+    return this.#recovery?.deferredRecords.map(({ edits }) => getInsertedText(edits.map((ops) => ({ ops })))) ?? [];
+  }
+
   getRejections(): readonly Api.Rejection[] {
     return this.#rejections;
   }
 
   dismissRejections(): void {
     this.#rejections = [];
+    this.#recovery?.dismissError();
     void this.#recordWriter?.requestWrite();
   }
 
@@ -347,7 +354,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#reportChange("snapshot", { edit: change, deletedAddresses: [] }, this.#state);
     this.#recordWriter?.prepareRecord();
     this.#startRecovery();
-    this.#loading?.handleContent(this.#recovery?.waitUntilDone());
+    this.#loading?.handleContent(this.#recovery?.waitUntilSettled());
   }
 
   readBaseLines(): Op[] | undefined {
@@ -372,7 +379,6 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void {
-    this.#suggestions.handleOwnEntry();
     this.#copy.applyOwnEntry(logged, acknowledged.edit);
     this.#state.recentEntries.addEntry(logged);
     this.#editor.lineFormats.handleOwnEntry(logged);
@@ -381,19 +387,19 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
   }
 
-  replaceRejectedEdits(error: LatticeError, rejected: readonly PendingEdit[]): PendingEdit | undefined {
-    const resubmission = this.#suggestions.prepareResubmission(error, rejected);
-    if (resubmission === undefined) return undefined;
-    const { edit, seenSeq, correction } = resubmission;
-    this.#editor.reset();
-    this.#conflicts.forgetPendingEdits();
-    const pendingEdit = this.#state.addLocalEdit(edit, { seenSeq, references: {}, isTyped: false });
-    void this.#recordWriter?.requestWrite();
-    this.#reportChange("revert", { edit: correction, deletedAddresses: [] }, this.#state);
-    return pendingEdit;
+  getStoredContent(): Content {
+    return this.#copy.getStoredContent();
   }
 
-  handleRejection({ code, message }: LatticeError, edits: readonly Edit[]): void {
+  handleResubmission({ correction, omission }: Resubmission): void {
+    this.#editor.reset();
+    this.#conflicts.forgetPendingEdits();
+    void this.#recordWriter?.requestWrite();
+    this.#reportChange("revert", { edit: correction, deletedAddresses: [] }, this.#state);
+    if (omission) void this.adoptRejections([createRejection(omission.error, [omission.edit])]);
+  }
+
+  handleRejection(error: LatticeError, edits: readonly Edit[]): void {
     this.#editor.reset();
     this.#conflicts.forgetPendingEdits();
     if (edits.length === 0) {
@@ -401,7 +407,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       return;
     }
     this.#reportChange("revert", { edit: this.#copy.invertEdits(edits), deletedAddresses: [] }, this.#state);
-    void this.adoptRejections([createRejection(code, message, edits)]);
+    void this.adoptRejections([createRejection(error, edits)]);
   }
 
   handleMessage(message: ServerMessage): void {
@@ -488,14 +494,23 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#reportStatus();
   }
 
+  handleRecoveryWait(): void {
+    if (this.#reconnectsAfterRecovery) this.reconnect();
+  }
+
   handleRecoveryProgress(): void {
-    if (this.#reconnectsAfterRecovery && !this.isRecovering) this.reconnect();
+    if (this.#reconnectsAfterRecovery && !this.#recovery?.isActive) this.reconnect();
     this.#reportStatus();
     this.emit("recovery", undefined);
   }
 
   handleRecoveryFailure(error: LatticeError): void {
     this.#session.handleFailure(error);
+  }
+
+  async #waitForPendingEdits(): Promise<void> {
+    // Edits are saved in order, and a rejection covers every later edit, so the last promise stands for all.
+    await this.#state.pendingEdits.at(-1)?.saved.promise;
   }
 
   #requireEditorRole(action: string): void {

@@ -85,8 +85,9 @@ export class LocalEditor {
     const lostNeighbor = screen ? undefined : this.typing.findLostNeighbor(edit, seenSeq);
     const dismissals = touched.flatMap(({ dismissal }) => dismissal ?? []);
     const references = { sources, lostNeighbor, dismissals, markedRanges };
+    const { isSuggester } = this.#listener;
     const isPaste = !(options.isKeystroke ?? !insertsSeveralCharacters(edit));
-    const intent = { seenSeq, references, screen, isTyped: true, isPaste, startsEntry, insertsFirst };
+    const intent = { seenSeq, references, screen, isTyped: true, isPaste, isSuggester, startsEntry, insertsFirst };
     this.history.recordEdit(this.#state.locateEdit(edit, intent), seenSeq, undo, nowMillis);
     return this.#publishEdit(edit, intent, touched, nowMillis);
   }
@@ -101,7 +102,7 @@ export class LocalEditor {
     // An undo chooses no wording of a conflict that an earlier edit has already hidden.
     const dismissals = touched.flatMap(({ id, dismissal }) => (this.#conflicts.findConflict(id) && dismissal) ?? []);
     const references = { ...prepared.references, dismissals };
-    const intent = { seenSeq, references, isTyped: false, isUndo: true };
+    const intent = { seenSeq, references, isTyped: false, isUndo: true, isSuggester: this.#listener.isSuggester };
     prepared.commit(this.#state.locateEdit(prepared.edit, intent).deletedAddresses);
     if (correction) this.history.followEdit({ edit: correction, deletedAddresses: [] });
     if (!edit.isEmpty || hasReferences(references)) void this.#publishEdit(edit, intent, touched);
@@ -177,7 +178,8 @@ export class LocalEditor {
       { index: uncertainRange.start, length: uncertainRange.end - uncertainRange.start },
     ];
     const references = { markedRanges: markedRanges ?? [] };
-    this.#state.addLocalEdit(edit, { seenSeq: this.#state.seq, references, isTyped: false });
+    const { isSuggester } = this.#listener;
+    this.#state.addLocalEdit(edit, { seenSeq: this.#state.seq, references, isTyped: false, isSuggester });
     this.#lastEditSeq = this.#state.seq;
     this.history.followEdit({ edit, deletedAddresses: [] });
     return { ...local, edit: local.edit.compose(edit) };

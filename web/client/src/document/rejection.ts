@@ -3,7 +3,10 @@ import type { DeltaLike } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import type { Rejection } from "../types.js";
 
-export function createRejection(code: string, message: string, edits: readonly Edit[]): Rejection {
+export function createRejection(
+  { code, message }: Pick<Rejection, "code" | "message">,
+  edits: readonly Edit[],
+): Rejection {
   const deltas = edits.map((edit) => edit.toDelta());
   return { code, message, deltas, text: getInsertedText(deltas) };
 }

@@ -1,3 +1,4 @@
+import type { LostChanges } from "../declarations/lost-changes.js";
 import type { Op } from "../delta/delta.js";
 import type { Declaration } from "../protocol/declaration-codec.js";
 
@@ -37,6 +38,10 @@ export interface StoredEdits {
   readonly baseLines?: readonly Op[];
   /** For each of `edits`, what its author saw. */
   readonly declarations?: readonly (Declaration | null)[];
+  /** For each of `edits`, what its resubmission would declare. SDKs that resubmit under a random client ID do not write it. */
+  readonly lostChanges?: readonly (LostChanges | null)[];
+  /** No entry of another client is after this one and at or before `baseSeq`. */
+  readonly lastRemoteSeq?: number;
   /** Only SDKs without declarations write these two. The range of a collision is in the version after `edits`. */
   readonly marks?: readonly StoredMark[];
   readonly collisions?: readonly { id: string; user: string; start: number; end: number }[];

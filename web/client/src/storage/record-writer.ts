@@ -1,3 +1,4 @@
+import { NO_LOST_CHANGES } from "../declarations/lost-changes.js";
 import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
@@ -118,7 +119,7 @@ export class RecordWriter {
   }
 
   #createRecord(): StoredEdits | null {
-    const { user, clientId, generation, resumeToken, seq, nextClientSeq } = this.#state;
+    const { user, clientId, generation, resumeToken, seq, nextClientSeq, lastRemoteSeq } = this.#state;
     let { pendingEdits } = this.#state;
     const rejections = [...this.#source.getRejections()];
     const { error } = this.#source;
@@ -126,7 +127,8 @@ export class RecordWriter {
     if (error !== null && error.code !== "closed" && pendingEdits.length > 0) {
       const caveat = pendingEdits[0]!.sendCount > 0 ? " (edits that were already sent may have been saved)" : "";
       const edits = this.#state.getUnsavedEdits();
-      if (edits.length > 0) rejections.push(createRejection(error.code, error.message + caveat, edits));
+      if (edits.length > 0)
+        rejections.push(createRejection({ code: error.code, message: error.message + caveat }, edits));
       pendingEdits = [];
     }
     if (pendingEdits.length === 0 && rejections.length === 0) return null;
@@ -150,6 +152,8 @@ export class RecordWriter {
       heldOriginal: this.#state.originals.encodeHeldOriginal(),
       baseLines: this.#source.readBaseLines(),
       declarations: pendingEdits.map(({ declaration }) => declaration),
+      lostChanges: pendingEdits.map(({ lostChanges }) => (lostChanges === NO_LOST_CHANGES ? null : lostChanges)),
+      lastRemoteSeq,
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,
         message,

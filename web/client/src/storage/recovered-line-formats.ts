@@ -46,6 +46,11 @@ export class RecoveredLineFormats {
     this.#rope.applyEdit(logged);
   }
 
+  /** `correction` has changed the result of the pending edits. */
+  handleCorrection(correction: Edit): void {
+    Edit.transformPair(correction.clone(), this.repair);
+  }
+
   handleOwnEntry(logged: Edit): void {
     this.#rope.applyEdit(logged);
   }

@@ -47,6 +47,13 @@ export function isSuggestedDeletion(attributes: Attributes | undefined): boolean
   return false;
 }
 
+/** Returns whether the format `change` removes the mark of an insertion or a deletion, so that its text stays. */
+export function endsInsertionOrDeletion(change: Attributes | undefined): boolean {
+  for (const key in change)
+    if (change[key] === null && (key === INSERTION_KEY || key.startsWith(DELETION_PREFIX))) return true;
+  return false;
+}
+
 export function isInsertedBy(attributes: Attributes | undefined, author: string): boolean {
   const value = attributes?.[INSERTION_KEY] as string | undefined;
   return value?.slice(value.indexOf(":") + 1) === author;

@@ -1,5 +1,5 @@
 // What the role "suggester" permits. The owner enforces the same, in SuggesterRules.java.
-import { Delta, type Attributes } from "../delta/delta.js";
+import { Delta, type Attributes, type Op } from "../delta/delta.js";
 import { type Edit, getOpLength, type RangeReader } from "../delta/edit.js";
 import { createSeparators } from "./cell-separation.js";
 import { applyChange, isInsertedBy, listSuggestionMarks, revertMarks, type SuggestionMark } from "./marks.js";
@@ -16,6 +16,18 @@ export function isSuggesterEdit(edit: Edit, readBase: RangeReader, user: string)
     return !change || readBase(start, index).every(({ attributes = {} }) => isOwnFormat(attributes, change, user));
   });
   return isReversible && createSeparators(edit, readBase, "").ops.length === 0;
+}
+
+/** Returns false if `isSuggesterEdit` may refuse the composition of two consecutive edits that it permits. */
+export function canComposeSuggestions(first: Edit, second: Edit): boolean {
+  // Together they may replace the newline that ended a cell, which counts as moving its text into a new one.
+  const insertsCell = ({ ops }: Edit) => ops.some((op) => op.insert !== undefined && op.attributes?.cell !== undefined);
+  if ((first.deletedLength > 0 && insertsCell(second)) || (second.deletedLength > 0 && insertsCell(first)))
+    return false;
+  // No insert may have the mark of a format.
+  const hasFormatMark = ({ attributes }: Op) => listSuggestionMarks(attributes).some(({ kind }) => kind === "format");
+  if (first.insertedLength === 0 || !second.ops.some((op) => op.retain !== undefined && hasFormatMark(op))) return true;
+  return !first.compose(second).ops.some((op) => op.insert !== undefined && hasFormatMark(op));
 }
 
 function isOwnInsert(attributes: Attributes | undefined, user: string): boolean {

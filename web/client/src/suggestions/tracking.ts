@@ -96,7 +96,7 @@ function findContinuedId(edit: Edit, runs: Op[], author: string): string | undef
     .find((mark) => mark.kind !== "format" && mark.author === author)?.id;
 }
 
-class Tracker {
+export class Tracker {
   constructor(
     readonly id: string,
     readonly author: string,

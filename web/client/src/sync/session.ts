@@ -1,6 +1,7 @@
 import type { LocatedEdit } from "../declarations/addresses.js";
 import type { Op } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
+import type { Content } from "../delta/line-format-repair.js";
 import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
@@ -13,10 +14,12 @@ import type { Settings } from "../settings.js";
 import { FEATURE_LEVELS, LOWEST_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Download, type Part } from "./download.js";
 import { EditSender } from "./edit-sender.js";
+import { Resubmitter, type Resubmission } from "./resubmission.js";
 import { Stream, type StreamListener } from "./stream.js";
 import type { PendingEdit, SyncState } from "./sync-state.js";
 import type { Upload } from "./upload.js";
 import { isReadOnlyRole } from "../roles.js";
+import type { Role } from "../types.js";
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
@@ -30,8 +33,10 @@ export interface SessionListener {
   /** Called before `logged` acknowledges the oldest pending edit, of which it may be an earlier revision. */
   prepareOwnEntry?(logged: Edit): void;
   handleOwnEntry(logged: Edit, acknowledged: PendingEdit): void;
-  /** May queue one edit in place of the rejected ones, under the new client ID. `handleRejection` is then not called. */
-  replaceRejectedEdits?(error: LatticeError, rejected: readonly PendingEdit[]): PendingEdit | undefined;
+  /** Returns the content of the version `seq`. After null, the session asks again with its next batch of messages. */
+  getStoredContent(): Content | null;
+  /** The pending edits of a closed client ID have been replaced. `handleRejection` is then not called. */
+  handleResubmission(resubmission: Resubmission): void;
   /** `edits` will never be saved. They apply in order to the version `seq`, and there may be none. */
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
   /** Receives OPENED, and every message that is not about the content or its transfer. */
@@ -48,14 +53,16 @@ export interface SessionListener {
 export class Session implements StreamListener {
   readonly stream: Stream;
   readonly sender: EditSender;
+  /** That of the last accepted token. */
+  role: Role = "editor";
   readonly #state: SyncState;
+  readonly #resubmitter: Resubmitter;
   readonly #listener: SessionListener;
   /** The snapshot that the current connection is sending, and the offset of its next part. */
   #snapshot: { opened: MessageOf<"opened">; offset: number } | null = null;
   #download: Download | null = null;
   /** Takes effect once the stream has reached its `lastSeq`. */
   #rejection: MessageOf<"rejected"> | null = null;
-  #isViewer = false;
   #headSeqAtOpen = 0;
   /** Whether the last snapshot was discarded, so that the next OPEN must accept none. */
   #needsEntries = false;
@@ -63,6 +70,7 @@ export class Session implements StreamListener {
 
   constructor(platform: Platform, settings: Settings, documentId: string, state: SyncState, listener: SessionListener) {
     this.#state = state;
+    this.#resubmitter = new Resubmitter(state);
     this.#listener = listener;
     this.stream = new Stream(platform, settings, documentId, this);
     this.sender = new EditSender(state, this.stream, settings.store !== null);
@@ -114,11 +122,13 @@ export class Session implements StreamListener {
       this.#listener.prepareOwnEntry?.(logged);
       const pendingEdit = state.acknowledgeEdit(clientSeq);
       pendingEdit.saved.resolve(seq);
+      this.#resubmitter.handleOwnEntry();
       this.sender.handleAcknowledgement(pendingEdit);
       this.#listener.handleOwnEntry(logged, pendingEdit);
     } else {
       this.#listener.prepareRemoteEntry?.(logged);
       const local = state.transformRemoteEdit(logged);
+      if (clientSeq === 1 && author.user === state.user) this.#resubmitter.handleFirstEntry(author.clientId, logged);
       this.#listener.handleRemoteEntry?.(author, logged, local);
     }
   }
@@ -149,11 +159,7 @@ export class Session implements StreamListener {
         this.#state.resumeToken = message.resumeToken;
         break;
       case "tokenAccepted":
-        if (isReadOnlyRole(message.role) !== this.#isViewer) {
-          this.#isViewer = isReadOnlyRole(message.role);
-          this.sender.stop();
-          if (this.#snapshot === null) this.#startSender();
-        }
+        this.#handleRole(message.role);
         this.#listener.handleMessage?.(message);
         break;
       default:
@@ -182,6 +188,14 @@ export class Session implements StreamListener {
     this.#listener.handleFailure(error);
   }
 
+  #handleRole(role: Role): void {
+    const wasViewer = isReadOnlyRole(this.role);
+    this.role = role;
+    if (isReadOnlyRole(role) === wasViewer) return;
+    this.sender.stop();
+    if (this.#snapshot === null) this.#startSender();
+  }
+
   #handleOpened(opened: MessageOf<"opened">): void {
     const state = this.#state;
     const lacksDeclarations = state.sendsDeclarations && opened.featureLevel < FEATURE_LEVELS.declarations;
@@ -200,7 +214,7 @@ export class Session implements StreamListener {
     state.originals.requestCheck();
     this.sender.stop();
     this.#headSeqAtOpen = opened.headSeq;
-    this.#isViewer = isReadOnlyRole(opened.role);
+    this.role = opened.role;
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);
@@ -223,7 +237,7 @@ export class Session implements StreamListener {
       this.stream.connect();
       return;
     }
-    this.#state.seq = seq;
+    this.#state.seq = this.#state.lastRemoteSeq = seq;
     this.#state.typingRun.transform(change);
     this.#startStreaming(snapshot.opened);
     this.#listener.handleSnapshot?.(ops, checksum, change);
@@ -257,23 +271,33 @@ export class Session implements StreamListener {
 
   /** Only the owner can reject an edit that was sent, because another gateway may still forward it. */
   #hasOnlyUnsentViewerEdits(): boolean {
-    return this.#isViewer && this.#state.pendingEdits[0]?.sendCount === 0;
+    return isReadOnlyRole(this.role) && this.#state.pendingEdits[0]?.sendCount === 0;
   }
 
   #applyRejection({ code, message }: { code: string; message: string }): void {
-    this.#rejection = null;
     const error = new LatticeError(code, message);
-    const rejectedEdits = this.#state.getUnsavedEdits();
+    const mayResubmit = this.#resubmitter.mayResubmit(error, this.role);
+    const content = mayResubmit ? this.#listener.getStoredContent() : null;
+    if (mayResubmit && content === null) return;
+    this.#rejection = null;
+    const refusedEdits = this.#state.getUnsavedEdits();
     const { pendingEdits } = this.#state;
-    this.#state.replaceClientId();
+    const result = this.#resubmitter.replaceRefusedEdits(error, this.role, content);
     // An edit that is sent on the old connection would be logged under the old client ID.
     this.disconnect();
     this.stream.connect();
-    const replacement = this.#listener.replaceRejectedEdits?.(error, pendingEdits);
-    for (const { saved } of pendingEdits) {
-      if (replacement) replacement.saved.promise.then(saved.resolve, (cause: unknown) => saved.reject(cause as Error));
-      else saved.reject(error);
+    if (result instanceof LatticeError) {
+      for (const { saved } of pendingEdits) saved.reject(result);
+      this.#listener.handleRejection(result, refusedEdits);
+      return;
     }
-    if (!replacement) this.#listener.handleRejection(error, rejectedEdits);
+    const { omission } = result;
+    for (const { saved } of pendingEdits) {
+      result.saved.then(
+        (seq) => (omission ? saved.reject(omission.error) : saved.resolve(seq)),
+        (cause: unknown) => saved.reject(cause as Error),
+      );
+    }
+    this.#listener.handleResubmission(result);
   }
 }

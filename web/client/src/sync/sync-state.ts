@@ -6,6 +6,7 @@ import {
   type LocatedEdit,
 } from "../declarations/addresses.js";
 import { declareEdit, hasReferences, touchesEdit } from "../declarations/declare-edit.js";
+import { addLostChanges, NO_LOST_CHANGES } from "../declarations/lost-changes.js";
 import { Edit } from "../delta/edit.js";
 import type { Range } from "../delta/hunks.js";
 import { SMALL_EDIT_OP_COUNT } from "../delta/prepare-edit.js";
@@ -14,6 +15,7 @@ import { LatticeError } from "../errors.js";
 import type { Runtime } from "../platform/runtime.js";
 import type { Address, Declaration, References } from "../protocol/declaration-codec.js";
 import { FEATURE_LEVELS, LOWEST_FEATURE_LEVEL } from "../protocol/feature-level.js";
+import { canComposeSuggestions } from "../suggestions/suggester-rules.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
 import { KeystrokeTimes } from "./latency-report.js";
@@ -42,6 +44,8 @@ export interface EditIntent {
   readonly isPaste?: boolean;
   readonly isOffline?: boolean;
   readonly isUndo?: boolean;
+  /** Whether the owner will apply the rules of the role "suggester" to it. */
+  readonly isSuggester?: boolean;
   readonly startsEntry?: boolean;
   /** Makes the edit a continuation, although it follows no typing. */
   readonly insertsFirst?: boolean;
@@ -68,6 +72,7 @@ export class PendingEdit {
   isCovered = false;
   /** The encoded originals that travel with it. */
   originals: Uint8Array = NO_ORIGINALS;
+  lostChanges = NO_LOST_CHANGES;
 
   constructor(
     public clientSeq: number,
@@ -90,6 +95,10 @@ export class SyncState {
   resumeToken: Uint8Array = new Uint8Array(0);
   /** The last applied entry, or 0 before the first snapshot. */
   seq = 0;
+  /** The last applied entry of another client, or the last snapshot. */
+  lastRemoteSeq = 0;
+  /** Whether an SDK up to 0.5.0, whose record this state is from, may have resubmitted the pending edits under a random client ID. */
+  mayHaveRandomSuccessor = false;
   nextClientSeq = 1;
   pendingEdits: PendingEdit[] = [];
   readonly typingRun = new TypingRun();
@@ -163,6 +172,13 @@ export class SyncState {
       pendingEdit = this.appendPendingEdit(edit, isContinuation, declaration);
       pendingEdit.isTyped = isTyped;
       pendingEdit.isSealed = screen !== undefined || declaration.references !== undefined;
+      if (references.markedRanges?.length) {
+        const markedRanges = references.markedRanges.map(({ index, length }) => ({
+          start: index,
+          end: index + length,
+        }));
+        pendingEdit.lostChanges = { ...NO_LOST_CHANGES, markedRanges };
+      }
     } else {
       const previous = pendingEdit.declaration!;
       if (pendingEdit.edit.insertedLength === 0) pendingEdit.isContinuation = isContinuation;
@@ -230,12 +246,14 @@ export class SyncState {
     const deletedAddresses =
       logged.deletedLength === 0 ? NO_ADDRESSES : locateRanges(listDeletedRanges(logged), this.seq, []);
     const local = { edit, deletedAddresses };
-    this.seq++;
+    this.lastRemoteSeq = ++this.seq;
     const last = pendingEdits.at(-1);
     for (const pendingEdit of pendingEdits) {
       // The transformation may remove what the edit declares, so it must not be declared again.
       if (pendingEdit === last && last.sendCount === 0 && !this.#isQueueLong)
         last.isSealed ||= touchesEdit(edit, last.edit);
+      if (edit.deletedLength > 0 || pendingEdit.lostChanges !== NO_LOST_CHANGES)
+        pendingEdit.lostChanges = addLostChanges(pendingEdit.lostChanges, local, pendingEdit.edit);
       if (edit.deletedLength > 0) local.deletedAddresses = omitSharedDeletions(local, pendingEdit.edit);
       Edit.transformPair(edit, pendingEdit.edit, pendingEdit.isContinuation);
     }
@@ -249,6 +267,7 @@ export class SyncState {
     this.typingRun.clear();
     this.originals.clear();
     this.clientId = createRandomId(this.runtime);
+    this.mayHaveRandomSuccessor = false;
     this.nextClientSeq = 1;
   }
 
@@ -274,6 +293,7 @@ export class SyncState {
     // The old seenSeq of an undo would make the other edit collide with changes that its user has long seen.
     const needsOwnSeenSeq = !(intent.isTyped && last.isTyped) && intent.seenSeq !== last.declaration!.seenSeq;
     if (needsOwnFlag || (needsOwnSeenSeq && !this.#isQueueLong)) return undefined;
+    if (intent.isSuggester && !canComposeSuggestions(last.edit, edit)) return undefined;
     return canCompose(last, edit, this.#isContinuation(edit, intent)) ? last : undefined;
   }
 }

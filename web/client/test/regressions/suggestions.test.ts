@@ -93,7 +93,7 @@ testOpenBug("features-14: a rejection keeps another user's saved format", async 
 });
 
 // In the control, Ann has received the suggestion before she splits or joins the line.
-testOpenBug(
+testFixedBug(
   "sdk-5: the repair of line formats accepts no suggested format",
   async ({ api, createCaller, isControl }) => {
     const lineEdits = {
@@ -133,7 +133,7 @@ testOpenBug(
 );
 
 // In the control, the suggester omits the one Backspace that causes the refusal. The same collisions are then marked.
-testOpenBug(
+testFixedBug(
   "sdk-7: the collisions of a suggester's resubmitted edits are marked",
   async ({ api, createCaller, isControl }) => {
     const CLAUSE = "The Seller shall not pay.\n";

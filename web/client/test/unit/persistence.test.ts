@@ -336,6 +336,8 @@ it.for([0, 1])(
     const viewer = await cluster.openDocument({ store: store.openTab(), token });
     await advanceTime(3000);
     expect([cluster.log.getText(), viewer.error, viewer.getRejections()]).toEqual(["\n", null, []]);
+    expect([viewer.status, viewer.getDeferredTexts()]).toEqual(["saving", ["A"]]);
+    await expect(viewer.waitUntilSaved()).rejects.toMatchObject({ code: "forbidden" });
     viewer.close();
     await openTab(cluster, store);
     await advanceTime(3000);
@@ -353,6 +355,31 @@ it("rejects waitUntilSaved if recovered edits are rejected", async () => {
   cluster.ignoresSubmissions = false;
   await advanceTime(5000);
   expect(await outcome).toMatchObject([{ code: "document_frozen" }, [{ text: "A" }]]);
+});
+
+it("rejects the next waitUntilSaved if recovered edits are rejected before the document has opened", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = await closeOfflineTab(cluster, "A");
+  cluster.log.shouldReject = () => true;
+  const { document } = await openTab(cluster, store);
+  expect(document.getRejections()).toMatchObject([{ text: "A" }]);
+  await expect(document.waitUntilSaved()).rejects.toMatchObject({ code: "document_frozen" });
+  await document.waitUntilSaved();
+});
+
+it("is not saved before a slow store has answered, or before a rejection is listed", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = (await closeOfflineTab(cluster, "A")).openTab();
+  cluster.log.shouldReject = () => true;
+  store.availability = new Promise((resolve) => setTimeout(resolve, 2000));
+  const document = await cluster.openDocument({ store });
+  const states = [[document.status, document.getRejections().length]];
+  document.on("status", (status) => states.push([status, document.getRejections().length]));
+  await advanceTime(3000);
+  expect(states).toEqual([
+    ["saving", 0],
+    ["saved", 1],
+  ]);
 });
 
 it("resolves waitUntilSaved although the deletion of a recovered record hangs", async () => {

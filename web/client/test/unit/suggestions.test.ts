@@ -3,12 +3,15 @@ import { Delta } from "../../src/delta/delta.js";
 import { Edit } from "../../src/delta/edit.js";
 import { Layout } from "../../src/layout/layout.js";
 import { splitLines } from "../../src/layout/lines.js";
+import { convertToSuggestion } from "../../src/suggestions/conversion.js";
 import { listSuggestions } from "../../src/suggestions/listing.js";
 import { getSuggestionId } from "../../src/suggestions/marks.js";
 import { type Decision, resolveSuggestions } from "../../src/suggestions/resolution.js";
 import { isSuggesterEdit } from "../../src/suggestions/suggester-rules.js";
 import { trackEdit } from "../../src/suggestions/tracking.js";
+import { SyncState } from "../../src/sync/sync-state.js";
 import { RandomEdits } from "../support/random-edits.js";
+import { SeededRuntime } from "../support/seeded-runtime.js";
 
 const TABLE = ["t/0/0", "t/0/1", "t/1/0", "t/1/1"].reduce(
   (table, cell) => table.insert("c").insert("\n", { cell }),
@@ -77,6 +80,56 @@ it("tracks an edit so that the rules permit it, and withdrawing leaves the other
     expect(content.compose(edit).compose(tracked.correction), `seed=${seed}`).toEqual(result);
     expect(result.compose(resolveOwn(result, "withdraw"))).toEqual(content.compose(resolveOwn(content, "withdraw")));
     expect(track(content, tracked.edit, "sam").correction.ops, `seed=${seed}`).toEqual([]);
+  }
+});
+
+it("composes a suggester's offline edits only into edits that the rules permit", () => {
+  for (let seed = 0; seed < 3000; seed++) {
+    const { content: base, random } = drawCase(seed, true);
+    const state = new SyncState(new SeededRuntime(seed));
+    let content = base;
+    for (let count = 0; count < 6; count++) {
+      const text = getText(content);
+      const plain = random.drawInteger(2) === 0 ? drawCellEdit(random, text) : random.drawEdit(text);
+      const edit =
+        random.drawInteger(8) === 0
+          ? resolveOwn(content, "withdraw")
+          : track(content, plain, "sam", `n${count % 3}`).edit;
+      state.addLocalEdit(Edit.fromOps(edit.ops), { seenSeq: 0, references: {}, isTyped: true, isSuggester: true });
+      content = content.compose(edit);
+    }
+
+    content = base;
+    for (const edit of state.getUnsavedEdits()) {
+      expect(isPermitted(content, edit.toDelta()), `seed=${seed}`).toBe(true);
+      content = content.compose(edit.toDelta());
+    }
+  }
+});
+
+it("converts an editor's edits and decisions into a permitted edit, and omits nothing without saying so", () => {
+  for (let seed = 0; seed < 2000; seed++) {
+    const { content, edit: plain, random } = drawCase(seed, true);
+    const edited = content.compose(plain);
+    const decision = resolveSuggestions(edited.ops, random.drawItem(["accept", "reject"]), ({ id }) => id === "s0");
+    const refused = plain.compose(decision);
+
+    const { edit, correction, omitted } = convertToSuggestion(
+      Edit.fromOps(refused.ops),
+      createReader(content),
+      "sam",
+      "new",
+    );
+
+    const result = content.compose(edit);
+    expect([isPermitted(content, edit), content.compose(refused).compose(correction)], `seed=${seed}`).toEqual([
+      true,
+      result,
+    ]);
+    const acceptOwn = (base: Delta) => base.compose(resolveOwn(base, "accept"));
+    // A suggested cell may get a newline before it, and the newline of a deleted one stays.
+    if (omitted.ops.length > 0 || JSON.stringify([content, refused]).includes("cell")) continue;
+    expect(acceptOwn(result), `seed=${seed}`).toEqual(acceptOwn(content.compose(refused)));
   }
 });
 

@@ -10,6 +10,7 @@ const STATUS_DISPLAYS = {
   unsaved: { icon: CloudOff, label: "Offline, changes not yet saved" },
   error: { icon: CircleAlert, label: "Stopped" },
   readOnly: { icon: Eye, label: "Read-only" },
+  deferred: { icon: CircleAlert, label: "Read-only, changes not saved" },
   frozen: { icon: Lock, label: "Frozen for signing" },
 };
 
@@ -21,6 +22,7 @@ export function createSaveStatus({ liveDocument, binding }: EditorContext): HTML
     const { status, role, frozenSeq } = liveDocument;
     if (status === "offline" && (liveDocument.isRecovering || liveDocument.getPendingEdits().length > 0))
       return "unsaved";
+    if (status === "saving" && liveDocument.getDeferredTexts().length > 0) return "deferred";
     if (status === "saved" && frozenSeq !== null) return "frozen";
     return status === "saved" && isReadOnlyRole(role) ? "readOnly" : status;
   };

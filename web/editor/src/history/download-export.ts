@@ -1,4 +1,4 @@
-import type { DocumentHistory, ExportFormat } from "@lattice-docs/client";
+import { isReadOnlyRole, type DocumentHistory, type ExportFormat } from "@lattice-docs/client";
 import type { EditorContext } from "../app/context.js";
 import { createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
@@ -17,7 +17,8 @@ export async function downloadExport(
   if (comments === null) return;
   const { liveDocument } = context;
   return downloadFile(context, `${seq === null ? "" : `-v${seq}`}.${FILE_EXTENSIONS[format]}`, async (history) => {
-    if (seq === null && liveDocument.frozenSeq === null) await liveDocument.waitUntilSaved();
+    if (seq === null && liveDocument.frozenSeq === null && !isReadOnlyRole(liveDocument.role))
+      await liveDocument.waitUntilSaved();
     const selector = seq === null ? undefined : { seq };
     return format === "docx" ? history.exportDocx(selector, { comments }) : history.exportDocument(format, selector);
   });

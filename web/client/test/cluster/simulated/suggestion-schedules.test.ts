@@ -1,6 +1,6 @@
 import { expect, it, vi } from "vitest";
 import { TEST_SEED } from "../../../../test-support/seed.js";
-import { Delta } from "../../../src/delta/delta.js";
+import { Delta, type Op } from "../../../src/delta/delta.js";
 import type { LatticeDocument } from "../../../src/types.js";
 import { RandomEdits } from "../../support/random-edits.js";
 import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
@@ -91,7 +91,11 @@ class Schedule {
     for (const document of documents) document.reconnect();
     await scenario.runSteps([], []);
     for (const document of documents) {
-      expect([document.status, document.getRejections()]).toEqual(["saved", []]);
+      // Of two concurrent suggestions for one format, the second is returned.
+      const rejectedOps = document.getRejections().flatMap(({ deltas }) => deltas.flatMap(({ ops }) => ops));
+      const isOther = ({ retain, attributes = {} }: Op) =>
+        retain === undefined || Object.keys(attributes).some((key) => !/^(bold|link|format:.+)$/.test(key));
+      expect([document.status, rejectedOps.filter(isOther)]).toEqual(["saved", []]);
       expect(document.getContents()).toEqual(scenario.carol.getContents());
     }
   }

@@ -7,7 +7,7 @@ import { ByteReader } from "../../../src/protocol/byte-reader.js";
 import { encodeEdit, readEdit } from "../../../src/protocol/edit-codec.js";
 import { HIGHEST_FEATURE_LEVEL } from "../../../src/protocol/feature-level.js";
 import type { EditStore } from "../../../src/storage/edit-store.js";
-import type { LatticeDocument, RequestOptions } from "../../../src/types.js";
+import type { LatticeDocument, RequestOptions, Role } from "../../../src/types.js";
 import type { LogEntry } from "../fake-log.js";
 import { RandomEdits } from "../random-edits.js";
 import { ClusterClock, MIN_LATENCY_MILLIS, type ClusterEvent } from "./cluster-clock.js";
@@ -40,6 +40,8 @@ export class SimulatedLink {
 export interface CopyOptions {
   readonly link?: SimulatedLink;
   readonly store?: EditStore;
+  /** The role of each new connection. */
+  readonly getRole?: () => Role;
 }
 
 /** One document on simulated servers, and the clock of its clients. A seed and a script determine every message. */
@@ -94,7 +96,10 @@ export class SimulatedCluster {
   }
 
   /** Needs a caller that advances the time, as all the methods below do. */
-  openDocument(user: string, { link = new SimulatedLink(), store }: CopyOptions = {}): Promise<LatticeDocument> {
+  openDocument(
+    user: string,
+    { link = new SimulatedLink(), store, getRole }: CopyOptions = {},
+  ): Promise<LatticeDocument> {
     const platform: Platform = {
       getTimeMillis: () => this.nowMillis,
       startTimeout: (callback, delayMillis) => this.startTimeout(callback, delayMillis),
@@ -103,7 +108,8 @@ export class SimulatedCluster {
       scheduleTask: (task) => this.startTimeout(task, 0),
       createDefaultStore: () => store ?? null,
     };
-    const client = new BaseClient({ urls: GATEWAY_URLS, token: user }, platform);
+    const token = getRole ? () => Promise.resolve(`${user}/${getRole()}`) : user;
+    const client = new BaseClient({ urls: GATEWAY_URLS, token }, platform);
     client.requestJson = async <Body>(path: string, { method = "GET" }: RequestOptions = {}) => {
       if (link.isCut) throw new LatticeError("unavailable", "The link is cut");
       if (method === "GET") return (await this.listConflicts(user)) as Body;

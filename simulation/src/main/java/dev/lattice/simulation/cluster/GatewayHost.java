@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -27,7 +28,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's machine. It takes a token as the name of a user who may edit every document, or with the prefix {@code suggester-} suggest. */
+/**
+ * A gateway's machine. A token is {@code USER} or {@code USER/ROLE}, for every document. The default role is editor, or suggester for a
+ * user with the prefix {@code suggester-}.
+ */
 public final class GatewayHost extends Host {
     private static final long BUDGET_BYTES = 96 << 20;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
@@ -100,15 +104,7 @@ public final class GatewayHost extends Host {
                                 ? new GatewayIdentity(getName(), getCell(), getUrl().toString(), zone)
                                 : new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
-                        user -> new Grant(
-                                user,
-                                user,
-                                Grant.ALL_DOCUMENTS,
-                                user.startsWith("suggester-") ? Role.SUGGESTER : Role.EDITOR,
-                                false,
-                                Long.MAX_VALUE,
-                                0,
-                                0),
+                        GatewayHost::parseToken,
                         RESUME_SECRET,
                         cluster.getSettings().userLimits()));
         core = newCore;
@@ -119,6 +115,14 @@ public final class GatewayHost extends Host {
     @Override
     void stopProgram(Runnable onStopped) {
         getCore().drain(DRAIN_DURATION.toNanos(), onStopped);
+    }
+
+    private static Grant parseToken(String token) {
+        String[] parts = token.split("/", 2);
+        String user = parts[0];
+        Role defaultRole = user.startsWith("suggester-") ? Role.SUGGESTER : Role.EDITOR;
+        Role role = parts.length == 1 ? defaultRole : Role.valueOf(parts[1].toUpperCase(Locale.ROOT));
+        return new Grant(user, user, Grant.ALL_DOCUMENTS, role, false, Long.MAX_VALUE, 0, 0);
     }
 
     private GatewayCore getCore() {
