@@ -722,7 +722,7 @@ paths:
         - name: comments
           in: query
           description: The threads in a DOCX file of the current version, unless it is frozen. All includes those private to the token's side.
-          schema: { type: string, enum: [all, shared, none], default: all }
+          schema: { type: string, enum: [shared, all, none], default: shared }
         - { name: suggestions, in: query, description: Exports a clean copy., schema: { type: string, enum: [accepted, rejected] } }
         - $ref: "#/components/parameters/VersionSeq"
         - $ref: "#/components/parameters/VersionTime"

@@ -83,8 +83,8 @@ export interface DocumentHistory {
   /** Renders the selected or else the current version, with clause numbers. */
   exportDocument(format: ExportFormat, selector?: VersionSelector, options?: ExportOptions): Promise<string>;
   /**
-   * Returns the selected or else the current version as a Word file. The current one has the comments that this user may
-   * read, unless it is frozen. For the other side, pass `comments: "shared"`.
+   * Returns the selected or else the current version as a Word file. The current one has the shared comments, unless it
+   * is frozen. `comments: "all"` adds those that are private to this user's side.
    */
   exportDocx(
     selector?: VersionSelector,

@@ -246,7 +246,7 @@ it("exports private threads only to their side, and never shares them in an impo
   await bea.comments.addReply(sharedId, "Agreed");
   await bea.comments.setResolved(sharedId, true);
   await addThread(bea, "24 months", "Secret", true);
-  const exportFile = (user: User, comments?: "shared" | "none") =>
+  const exportFile = (user: User, comments?: "all" | "shared" | "none") =>
     clients[user].getHistory("word").exportDocx(undefined, { comments });
   let importCount = 0;
   const importFile = async (user: User, file: Uint8Array<ArrayBuffer>, comments?: "shared") => {
@@ -257,11 +257,11 @@ it("exports private threads only to their side, and never shares them in an impo
   };
 
   const [shared, secret] = ["250: Too high / Agreed (resolved)", "24 months: Secret"];
-  const buyerFile = await exportFile("bea");
+  const buyerFile = await exportFile("bea", "all");
   expect(await importFile("bea", buyerFile)).toEqual({ own: [shared, secret], other: [], omitted: [] });
   expect(await importFile("bea", buyerFile, "shared")).toEqual({ own: [shared, secret], other: [shared], omitted: [] });
   expect(await importFile("operator", buyerFile)).toEqual({ own: [shared], other: [shared], omitted: ["comments"] });
-  expect(await exportFile("sam")).toEqual(await exportFile("bea", "shared"));
+  expect(await exportFile("sam", "all")).toEqual(await exportFile("bea"));
   expect(Buffer.from(await exportFile("sam")).includes("Secret")).toBe(false);
 
   const { etag } = await sendRequest("bea", "GET", "word");
@@ -272,7 +272,7 @@ it("exports private threads only to their side, and never shares them in an impo
 
   const plainFile = await exportFile("bea", "none");
   await clients.operator.getHistory("word").freezeDocument("latest");
-  expect(await exportFile("bea")).toEqual(plainFile);
+  expect(await exportFile("bea", "all")).toEqual(plainFile);
 });
 
 it("adds the new comments of a returned draft once, on the text that they cover in the file", async () => {
@@ -286,7 +286,7 @@ it("adds the new comments of a returned draft once, on the text that they cover 
   await offline.suggest(new Delta().retain(offline.getText().indexOf("compete")).insert("knowingly "));
   await addThread(offline, "300", "Untracked");
   await addThread(offline, "knowingly", "Tracked");
-  const file = await clients.sam.getHistory("offline").exportDocx();
+  const file = await clients.sam.getHistory("offline").exportDocx(undefined, { comments: "all" });
   await bea.submit(new Delta().insert("1. "));
   const history = new LatticeClient({
     urls: cluster.gatewayUrls,
@@ -297,7 +297,7 @@ it("adds the new comments of a returned draft once, on the text that they cover 
     expect(await history.importReturnedDraft(1, file, { comments: "shared" })).toMatchObject({ seq: 3, omissions: [] });
   }
   await addThread(offline, "Seller", "Internal");
-  await history.importReturnedDraft(1, await clients.sam.getHistory("offline").exportDocx());
+  await history.importReturnedDraft(1, await clients.sam.getHistory("offline").exportDocx(undefined, { comments: "all" }));
 
   const [price, term, duty] = ["250300: Untracked", "24 months: Fixed term / Too long", "knowingly: Tracked"];
   await expect.poll(() => describeThreads(bea)).toEqual([price, term, "Seller: Internal", duty]);

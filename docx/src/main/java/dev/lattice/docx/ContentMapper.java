@@ -27,13 +27,13 @@ final class ContentMapper {
         this.meter = meter;
     }
 
-    static DocxImport mapDocument(WordDocument document, MemoryMeter meter, Omissions omissions) {
-        var template = new Template.Builder(document.templateParts(), meter);
+    static DocxImport mapDocument(
+            WordDocument document, TemplateBuilder template, MemoryMeter meter, Omissions omissions) {
         var notes = new NoteMapper(document);
         List<DraftLine> lines = LineFlattener.flattenDocument(document, notes, template, meter, omissions);
         ListMapper.mapLines(lines, omissions);
-        var references = new ReferenceMapper(template, omissions);
-        lines.forEach(new RunMapper(template, notes, references, omissions)::mapLine);
+        var references = new ReferenceMapper(template, meter, omissions);
+        lines.forEach(new RunMapper(template, notes, references, meter, omissions)::mapLine);
         notes.trimBodies(lines);
         references.resolveReferences(lines, document.templateParts());
         SuggestionMapper.assignIds(lines);
@@ -65,7 +65,7 @@ final class ContentMapper {
     }
 
     /** Adds the template, and then keeps each image, if it fits beside the other formats. */
-    private static void addLargeValues(List<DraftLine> lines, Template.Builder template, Omissions omissions) {
+    private static void addLargeValues(List<DraftLine> lines, TemplateBuilder template, Omissions omissions) {
         long[] freeBytes = {Schema.MAX_FORMAT_BYTES - RESERVED_FORMAT_BYTES};
         Attributes[] previous = {Attributes.NONE};
         visitPieces(lines, (text, attributes) -> {

@@ -1,7 +1,9 @@
 package dev.lattice.docx;
 
+import dev.lattice.docx.model.WordDocument;
 import dev.lattice.docx.read.DocumentReader;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.comment.CommentThread;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +22,16 @@ public record DocxImport(ByteChunks content, List<CommentThread> threads, Map<Om
     static final String PRIVATE_SIDE = "private";
 
     /**
-     * Converts {@code file} in memory.
+     * Converts {@code file} in memory, and encrypts nothing in its {@link Template}.
      *
      * @throws DocxException if the file is invalid or exceeds a limit of {@link DocxFormat}
      * @throws dev.lattice.ot.InvalidDeltaException if its content exceeds a limit of the schema
      */
     public static DocxImport convertFile(byte[] file, MemoryMeter callerMeter) {
+        return convertFile(file, false, callerMeter);
+    }
+
+    public static DocxImport convertFile(byte[] file, boolean encryptsTemplate, MemoryMeter callerMeter) {
         long[] usedBytes = {0};
         MemoryMeter meter = byteCount -> {
             usedBytes[0] += byteCount;
@@ -33,7 +39,10 @@ public record DocxImport(ByteChunks content, List<CommentThread> threads, Map<Om
             callerMeter.addBytes(byteCount);
         };
         var omissions = new Omissions();
-        return ContentMapper.mapDocument(DocumentReader.readDocument(file, meter, omissions), meter, omissions);
+        WordDocument document = DocumentReader.readDocument(file, meter, omissions);
+        byte[] salt = encryptsTemplate ? Sha256.createDigest().digest(file) : null;
+        return ContentMapper.mapDocument(
+                document, new TemplateBuilder(document.templateParts(), salt, meter), meter, omissions);
     }
 
     /** Returns the omissions of a caller that leaves out {@code omittedThreads}. */

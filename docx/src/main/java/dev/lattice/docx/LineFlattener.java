@@ -23,24 +23,20 @@ final class LineFlattener {
     private static final Block.Paragraph EMPTY_PARAGRAPH =
             new Block.Paragraph(ParagraphFormat.PLAIN, null, List.of(), Element.ABSENT, Tracking.NONE, null);
 
-    private final Template.Builder template;
+    private final TemplateBuilder template;
     private final MemoryMeter meter;
     private final Omissions omissions;
     private final List<DraftLine> lines = new ArrayList<>();
     private int tableCount;
 
-    private LineFlattener(Template.Builder template, MemoryMeter meter, Omissions omissions) {
+    private LineFlattener(TemplateBuilder template, MemoryMeter meter, Omissions omissions) {
         this.template = template;
         this.meter = meter;
         this.omissions = omissions;
     }
 
     static List<DraftLine> flattenDocument(
-            WordDocument document,
-            NoteMapper notes,
-            Template.Builder template,
-            MemoryMeter meter,
-            Omissions omissions) {
+            WordDocument document, NoteMapper notes, TemplateBuilder template, MemoryMeter meter, Omissions omissions) {
         var flattener = new LineFlattener(template, meter, omissions);
         flattener.addContainer(document.body(), Attributes.NONE, 0);
         document.notes()

@@ -5,4 +5,9 @@ package dev.lattice.docx;
 public interface MemoryMeter {
     /** Reserves {@code byteCount}, or releases memory if it is negative. */
     void addBytes(long byteCount);
+
+    /** Throws once the caller has left. A loop that reserves no memory calls it instead. */
+    default void checkCaller() {
+        addBytes(0);
+    }
 }

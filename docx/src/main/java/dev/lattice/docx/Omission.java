@@ -4,7 +4,8 @@ import java.util.Locale;
 
 /** What an import does not keep as the file has it, most serious first. The codes are stable; see docs/lawyers/word-files.md. */
 public enum Omission {
-    TRACKED_CHANGES("Tracked changes within equations are no suggestions, so check them."),
+    TRACKED_CHANGES(
+            "Tracked changes within equations, headers and footers are no suggestions, so check them. Those of headers and footers were accepted."),
     TRACKED_FORMATS("Tracked changes of spacing, tables and sections show the new format."),
     CHANGED_HEADERS(
             "The headers or footers differ from those that were sent. They stay as they were, so compare them in Word."),

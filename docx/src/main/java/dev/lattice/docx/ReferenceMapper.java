@@ -83,7 +83,8 @@ final class ReferenceMapper {
      */
     private record KeptText(Piece piece, Element properties, String target, String instruction) {}
 
-    private final Template.Builder template;
+    private final TemplateBuilder template;
+    private final MemoryMeter meter;
     private final Omissions omissions;
     private final Deque<OpenField> openFields = new ArrayDeque<>();
     private final Map<String, Range> openBookmarks = new HashMap<>();
@@ -98,7 +99,8 @@ final class ReferenceMapper {
     private String entryTarget = "";
     private Element lastRunProperties = Element.ABSENT;
 
-    ReferenceMapper(Template.Builder template, Omissions omissions) {
+    ReferenceMapper(TemplateBuilder template, MemoryMeter meter, Omissions omissions) {
+        this.meter = meter;
         this.template = template;
         this.omissions = omissions;
     }
@@ -192,6 +194,7 @@ final class ReferenceMapper {
     }
 
     private void addEntry(KeptText kept) {
+        meter.checkCaller();
         String name = kept.target.toLowerCase(Locale.ROOT);
         Range range = bookmarks.get(name);
         String id = range == null ? "" : addLineBookmark(name, range);
@@ -242,9 +245,11 @@ final class ReferenceMapper {
         Set<Piece> resultPieces = new HashSet<>();
         candidates.forEach(
                 candidate -> resultPieces.addAll(candidate.isPrefix ? List.of() : candidate.result.getPieces()));
-        List<String> ids = candidates.stream()
-                .map(candidate -> addBookmark(candidate, resultPieces))
-                .toList();
+        List<String> ids = new ArrayList<>();
+        for (Candidate candidate : candidates) {
+            meter.checkCaller();
+            ids.add(addBookmark(candidate, resultPieces));
+        }
         // Word names its own bookmarks with an underscore.
         bookmarks.keySet().stream()
                 .filter(name -> !name.startsWith("_") && !usedNames.contains(name))
@@ -254,10 +259,11 @@ final class ReferenceMapper {
         }
         List<Component> content = new ArrayList<>();
         ContentMapper.visitPieces(lines, (text, attributes) -> content.add(Component.insert(text, attributes)));
-        var layout = new Layout(content);
+        var layout = new Layout(content, byteCount -> meter.checkCaller());
         var displayedLines = new IdentityHashMap<DraftLine, Line>();
         layout.visitBlocks(block -> block.visitLines(shown -> displayedLines.put(lines.get(shown.index()), shown)));
         for (int index = 0; index < candidates.size(); index++) {
+            meter.checkCaller();
             Candidate candidate = candidates.get(index);
             Line displayed = displayedLines.get(candidate.result.line);
             boolean isReplaced = displayed != null

@@ -26,15 +26,22 @@ final class RunMapper {
 
     private record FormatKey(RunFormat format, String block, boolean isLink, boolean isBase) {}
 
-    private final Template.Builder template;
+    private final TemplateBuilder template;
     private final NoteMapper notes;
     private final ReferenceMapper references;
+    private final MemoryMeter meter;
     private final Omissions omissions;
     private final Map<FormatKey, Attributes> mappedFormats = new HashMap<>();
     private @Nullable String previousTarget;
     private Attributes linkAttributes = Attributes.NONE;
 
-    RunMapper(Template.Builder template, NoteMapper notes, ReferenceMapper references, Omissions omissions) {
+    RunMapper(
+            TemplateBuilder template,
+            NoteMapper notes,
+            ReferenceMapper references,
+            MemoryMeter meter,
+            Omissions omissions) {
+        this.meter = meter;
         this.template = template;
         this.notes = notes;
         this.references = references;
@@ -55,6 +62,7 @@ final class RunMapper {
         references.startLine(line);
         Inline previous = null;
         for (Inline inline : line.paragraph.inlines()) {
+            meter.checkCaller();
             if (inline instanceof Inline.Run run) {
                 var piece = new Piece(run.text(), mapFormat(line, base, run.format(), run.link()));
                 if (previous instanceof Inline.NoteReference reference && notes.hasCustomMark(reference.note())) {
@@ -95,6 +103,9 @@ final class RunMapper {
                     line.boxId,
                     "contents",
                     contentsInstruction);
+            if (label != null && !hasLiteralLabel) {
+                state = template.addNumberingId(state, label.label().getList().counterId());
+            }
             line.attributes =
                     line.attributes.with("style", template.addEntry(state, line.paragraph.properties(), base));
         }
@@ -127,8 +138,19 @@ final class RunMapper {
         }
         return image.drawing().isPresent()
                 ? attributes.with(
-                        "runStyle", template.addEntry(Map.of(), image.format().properties(), image.drawing()))
+                        "runStyle",
+                        template.addEntry(Map.of(), image.format().properties(), removeDescriptions(image.drawing())))
                 : attributes;
+    }
+
+    /** The attribute {@code alt} has the description, and is deleted with its image. */
+    private static Element removeDescriptions(Element drawing) {
+        return drawing.replaceAll(element ->
+                element.name().equals("other:docPr") || element.name().equals("other:cNvPr")
+                        ? element.withAttribute("name", "Picture")
+                                .withAttribute("descr", "")
+                                .withAttribute("title", "")
+                        : element);
     }
 
     private Attributes mapFormat(DraftLine line, Element base, RunFormat format, @Nullable String target) {
@@ -143,7 +165,8 @@ final class RunMapper {
     }
 
     private Attributes mapEffects(DraftLine line, Element base, RunFormat format, boolean isLink) {
-        boolean isBase = format.properties().children().equals(base.children());
+        boolean isBase = format.properties().equals(base)
+                || (format.properties().children().isEmpty() && base.children().isEmpty());
         return mappedFormats.computeIfAbsent(
                 new FormatKey(format, line.attributes.getString("block"), isLink, isBase), this::createAttributes);
     }

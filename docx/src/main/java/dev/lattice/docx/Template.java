@@ -1,23 +1,18 @@
 package dev.lattice.docx;
 
 import dev.lattice.docx.xml.Element;
-import dev.lattice.docx.xml.ElementWriter;
-import dev.lattice.docx.xml.Namespaces;
 import dev.lattice.docx.xml.XmlReader;
-import dev.lattice.docx.xml.XmlWriter;
+import dev.lattice.ot.Component;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.zip.DeflaterOutputStream;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -32,19 +27,31 @@ import org.apache.commons.io.input.BoundedInputStream;
  *   <li>a {@code part} for each header and footer, with its root, and a {@code link} or {@code image} for each relationship
  *   <li>an {@code entry} for each value of {@code style}, {@code runStyle}, {@code cellStyle} and {@code section}, with its
  *       direct formatting
+ *   <li>an {@code encrypted} instead of each part or entry that has text which a user can delete. Its {@code data} is that
+ *       element in the template's own encoding, under an {@link EntryCipher}
  * </ul>
  */
 public final class Template {
-    private static final int MAX_XML_BYTES = 16 << 20;
-    private static final int MAX_MEMORY_BYTES = 48 << 20;
-    private static final Template EMPTY = new Template(Element.ABSENT);
+    /** Both limits include the decrypted elements. */
+    static final int MAX_XML_BYTES = 16 << 20;
 
+    static final int MAX_MEMORY_BYTES = 48 << 20;
+
+    private final MemoryMeter callerMeter;
     private final Element root;
-    private final Map<String, Element> entries = new LinkedHashMap<>();
+    private final Map<String, Element> entries = new HashMap<>();
+    private final Map<String, Element> headers = new HashMap<>();
+    private final Map<String, String> ciphertexts = new HashMap<>();
+    private long xmlBytes;
+    private long memoryBytes;
 
-    private Template(Element root) {
-        this.root = root;
+    private Template(String value, MemoryMeter callerMeter) {
+        this.callerMeter = callerMeter;
+        root = value.isEmpty() ? Element.ABSENT : decodeElement(value, bytes -> bytes);
         root.getChildren("entry").forEach(entry -> entries.put(entry.getAttribute("id"), entry));
+        root.getChildren("part").forEach(part -> headers.putIfAbsent(part.getAttribute("id"), part));
+        root.getChildren("encrypted")
+                .forEach(each -> ciphertexts.put(each.getAttribute("id"), each.getAttribute("data")));
     }
 
     /**
@@ -53,26 +60,7 @@ public final class Template {
      * @param callerMeter what it throws is passed on, because a busy node must not export other bytes
      */
     public static Template parseValue(String value, MemoryMeter callerMeter) {
-        if (value.isEmpty()) {
-            return EMPTY;
-        }
-        long[] usedBytes = {0};
-        MemoryMeter meter = byteCount -> {
-            usedBytes[0] += byteCount;
-            if (usedBytes[0] > MAX_MEMORY_BYTES) {
-                throw new IllegalArgumentException("templateBytes=" + usedBytes[0] + " exceeds the limit");
-            }
-            callerMeter.addBytes(byteCount);
-        };
-        try (InputStream input = BoundedInputStream.builder()
-                .setInputStream(new InflaterInputStream(
-                        new ByteArrayInputStream(Base64.getDecoder().decode(value))))
-                .setMaxCount(MAX_XML_BYTES)
-                .get()) {
-            return new Template(new XmlReader(meter, child -> {}).readRoot(input));
-        } catch (IOException | XMLStreamException | DocxException | IllegalArgumentException exception) {
-            return EMPTY;
-        }
+        return new Template(value, callerMeter);
     }
 
     public boolean isEmpty() {
@@ -83,57 +71,67 @@ public final class Template {
         return root.getChild(name);
     }
 
-    public List<Element> getHeadersAndFooters() {
-        return root.getChildren("part");
-    }
-
     /** Returns an absent element for an ID of another document's template. */
     public Element getEntry(String id) {
-        return entries.getOrDefault(id, Element.ABSENT);
+        return entries.computeIfAbsent(id, this::decryptElement);
     }
 
-    public Iterable<Element> getEntries() {
-        return entries.values();
+    /** Returns the {@code part} of the header or footer with the relationship {@code id}, or an absent element. */
+    Element getHeader(String id) {
+        return headers.computeIfAbsent(id, this::decryptElement);
     }
 
-    /** Collects the entries of an import. */
-    static final class Builder {
-        private final MemoryMeter meter;
-        private final Map<Element, String> ids = new HashMap<>();
-        private final List<Element> children;
+    /** Returns the entries that the attribute {@code key} names in {@code content}, in order of their first use. */
+    List<Element> listEntries(Iterable<Component> content, String key) {
+        Set<String> ids = new LinkedHashSet<>();
+        content.forEach(run -> ids.add(run.attributes().getString(key)));
+        return ids.stream().map(this::getEntry).filter(Element::isPresent).toList();
+    }
 
-        Builder(List<Element> parts, MemoryMeter meter) {
-            this.meter = meter;
-            children = new ArrayList<>(parts);
-        }
+    /** Returns every entry that is not encrypted, and then those of the lines of {@code content}. */
+    public List<Element> listStyleEntries(Iterable<Component> content) {
+        return Stream.concat(root.getChildren("entry").stream(), listEntries(content, "style").stream())
+                .toList();
+    }
 
-        /** Returns the entry's ID. */
-        String addEntry(Map<String, String> attributes, Element... properties) {
-            return ids.computeIfAbsent(Element.create("entry", attributes, List.of(properties)), entry -> {
-                meter.addBytes(entry.estimateBytes());
-                String id = ElementWriter.computeId(entry);
-                children.add(entry.withAttribute("id", id));
-                return id;
-            });
-        }
+    /** Returns the part {@code numbering}, with the words of the labels that {@code content} has. */
+    public Element getNumbering(Iterable<Component> content) {
+        List<Element> definitions = listEntries(content, "style").stream()
+                .map(entry -> entry.getAttribute("numbering"))
+                .distinct()
+                .flatMap(id -> getEntry(id).children().stream())
+                .toList();
+        return LabelWords.replaceDefinitions(getPart("numbering"), definitions);
+    }
 
-        /** Returns the value of the attribute, unless an export could not read it. */
-        Optional<String> formatValue() {
-            Element root = Element.create("template", Map.of(), children);
-            if (root.estimateBytes() > MAX_MEMORY_BYTES) {
-                return Optional.empty();
+    private Element decryptElement(String id) {
+        String ciphertext = ciphertexts.isEmpty() ? null : ciphertexts.get(EntryCipher.deriveLookupId(id));
+        return ciphertext == null
+                ? Element.ABSENT
+                : decodeElement(ciphertext, bytes -> EntryCipher.applyCipher(id, bytes));
+    }
+
+    private Element decodeElement(String base64, UnaryOperator<byte[]> decrypt) {
+        try (BoundedInputStream input = BoundedInputStream.builder()
+                .setInputStream(new InflaterInputStream(new ByteArrayInputStream(
+                        decrypt.apply(Base64.getDecoder().decode(base64)))))
+                .setMaxCount(MAX_XML_BYTES - xmlBytes)
+                .get()) {
+            try {
+                return new XmlReader(this::chargeMemory, child -> {}).readRoot(input);
+            } finally {
+                xmlBytes += input.getCount();
             }
-            var bytes = new ByteArrayOutputStream();
-            try (var output = new DeflaterOutputStream(bytes)) {
-                XmlWriter.writeFragment(
-                        output, xml -> ElementWriter.writeElement(xml, root, Namespaces.DECLARATIONS, id -> true));
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-            String value = Base64.getEncoder().encodeToString(bytes.toByteArray());
-            meter.addBytes(root.estimateBytes());
-            return Optional.of(value)
-                    .filter(candidate -> !parseValue(candidate, byteCount -> {}).isEmpty());
+        } catch (IOException | XMLStreamException | DocxException | IllegalArgumentException exception) {
+            return Element.ABSENT;
         }
+    }
+
+    private void chargeMemory(long byteCount) {
+        memoryBytes += byteCount;
+        if (memoryBytes > MAX_MEMORY_BYTES) {
+            throw new IllegalArgumentException("templateBytes=" + memoryBytes + " exceeds the limit");
+        }
+        callerMeter.addBytes(byteCount);
     }
 }

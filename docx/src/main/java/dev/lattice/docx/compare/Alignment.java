@@ -7,6 +7,7 @@ import dev.lattice.ot.SuggestionMark;
 import dev.lattice.ot.SuggestionMark.Kind;
 import dev.lattice.ot.WordBoundaries;
 import dev.lattice.protocol.content.Layout;
+import dev.lattice.protocol.content.Line;
 import dev.lattice.protocol.content.ObjectKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,9 @@ final class Alignment {
 
     /** The sent IDs of tables, rows and columns, by the keys of {@link #listCellKeys}. */
     private final Map<String, String> cellIds = new HashMap<>();
+
+    /** By the index of a returned line that a reference names, the sent index of its first matched character. */
+    private final Map<Integer, Integer> firstMatches = new HashMap<>();
 
     private final Set<String> pairedSentKeys = new HashSet<>();
     private final Set<String> pairedReturnedKeys = new HashSet<>();
@@ -139,7 +143,14 @@ final class Alignment {
 
     private int findSentTarget(Attributes reference) {
         return returned.layout.findBookmark(reference.getString("ref")).stream()
-                .flatMapToInt(bookmark -> returned.streamIndexes(bookmark.line()))
+                .mapToInt(bookmark ->
+                        firstMatches.computeIfAbsent(bookmark.line().index(), line -> findFirstMatch(bookmark.line())))
+                .findFirst()
+                .orElse(NO_MATCH);
+    }
+
+    private int findFirstMatch(Line line) {
+        return returned.streamIndexes(line)
                 .map(index -> sentIndexes[index])
                 .filter(index -> index != NO_MATCH)
                 .findFirst()

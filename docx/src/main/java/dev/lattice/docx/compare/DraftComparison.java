@@ -10,6 +10,7 @@ import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
+import dev.lattice.ot.Schema;
 import dev.lattice.ot.SuggestionMark;
 import dev.lattice.ot.SuggestionMark.Kind;
 import dev.lattice.ot.SuggestionTracker;
@@ -47,9 +48,13 @@ public final class DraftComparison {
     /** @param edit applies to the sent version */
     public record Result(Delta edit, int trackedCount, int untrackedCount) {}
 
+    /** {@code tracker} has turned a character with the attributes {@code source} into {@code result}. */
+    private record MarkedCharacter<T>(Attributes source, SuggestionTracker tracker, T result) {}
+
     private final Draft sent;
     private final Draft returned;
     private final Options options;
+    private final MemoryMeter meter;
     private final Omissions omissions;
     private final Alignment alignment;
     private final FormatEquivalence equivalence;
@@ -63,6 +68,14 @@ public final class DraftComparison {
     private final Map<String, SuggestionTracker> openTrackers = new HashMap<>();
 
     private final List<Runnable> noteChanges = new ArrayList<>();
+    /** The last character whose formats were compared, in both drafts. */
+    private int comparedIndex = NO_MATCH;
+
+    private int comparedSentIndex = NO_MATCH;
+    /** The last inserted and deleted characters. Their neighbors mostly get equal marks, which can be long. */
+    private @Nullable MarkedCharacter<Attributes> lastInsertion;
+
+    private @Nullable MarkedCharacter<Component> lastDeletion;
     private int trackedCount;
     private int untrackedCount;
 
@@ -71,6 +84,7 @@ public final class DraftComparison {
         sent = new Draft(sentContent, meter);
         returned = new Draft(returnedContent, meter);
         this.options = options;
+        this.meter = meter;
         this.omissions = omissions;
         alignment = new Alignment(sent, returned, options.authorNames, options.idPrefix, meter);
         equivalence = new FormatEquivalence(sent, returned, meter);
@@ -83,8 +97,8 @@ public final class DraftComparison {
         var comparison = new DraftComparison(sentContent, returnedContent, options, meter, omissions);
         comparison.compareStory(Draft.BODY, Draft.BODY);
         comparison.noteChanges.forEach(Runnable::run);
-        if (!HeaderTexts.readTexts(comparison.sent.template)
-                .equals(HeaderTexts.readTexts(comparison.returned.template))) {
+        if (!HeaderTexts.readTexts(comparison.sent.template, sentContent, meter)
+                .equals(HeaderTexts.readTexts(comparison.returned.template, returnedContent, meter))) {
             omissions.addOmission(Omission.CHANGED_HEADERS);
         }
         Delta edit = comparison.buildEdit();
@@ -101,6 +115,7 @@ public final class DraftComparison {
         int position = 0;
         List<Integer> unmatched = new ArrayList<>();
         for (int index : returned.getStory(returnedId)) {
+            meter.checkCaller();
             int sentIndex = alignment.sentIndexes[index];
             if (sentIndex == NO_MATCH) {
                 if (returned.attributes[index].hasSuggestion()
@@ -146,6 +161,19 @@ public final class DraftComparison {
     private boolean compareFormats(int index, int sentIndex) {
         Attributes current = sent.attributes[sentIndex];
         Attributes expected = returned.attributes[index];
+        boolean continuesRun = index == comparedIndex + 1
+                && sentIndex == comparedSentIndex + 1
+                && comparedIndex != NO_MATCH
+                && !returned.isNewline(index)
+                && !returned.isNewline(comparedIndex)
+                && expected.equals(returned.attributes[comparedIndex])
+                && current.equals(sent.attributes[comparedSentIndex]);
+        comparedIndex = index;
+        comparedSentIndex = sentIndex;
+        if (continuesRun) {
+            changes[sentIndex] = changes[sentIndex - 1];
+            return changes[sentIndex] != null;
+        }
         Attributes result = current;
         for (String key : returned.isNewline(index) ? LINE_KEYS : TEXT_KEYS) {
             if (Objects.equals(current.getValue(key), expected.getValue(key))) {
@@ -177,13 +205,22 @@ public final class DraftComparison {
             return;
         }
         SuggestionTracker tracker = selectTracker(author);
-        changes[sentIndex] = tracker.trackDelete(createRun(sent, sentIndex));
+        changes[sentIndex] = trackDeletion(sentIndex, tracker);
         String noteId = Alignment.getNoteId(sent.attributes[sentIndex]);
         int[] note = noteId.isEmpty() ? new int[0] : sent.getStory(noteId);
         // A note keeps its last newline, as in the editor.
         for (int position = 0; position < note.length - 1; position++) {
-            changes[note[position]] = tracker.trackDelete(createRun(sent, note[position]));
+            changes[note[position]] = trackDeletion(note[position], tracker);
         }
+    }
+
+    private Component trackDeletion(int sentIndex, SuggestionTracker tracker) {
+        Attributes source = sent.attributes[sentIndex];
+        if (lastDeletion == null || lastDeletion.tracker != tracker || !lastDeletion.source.equals(source)) {
+            meter.checkCaller();
+            lastDeletion = new MarkedCharacter<>(source, tracker, tracker.trackDelete(createRun(sent, sentIndex)));
+        }
+        return lastDeletion.result;
     }
 
     /** @param noteTracker the suggestion of the new note that has the character, or null */
@@ -195,8 +232,17 @@ public final class DraftComparison {
         SuggestionMark mark = SuggestionMark.findMark(source, Kind.INSERTION);
         SuggestionTracker tracker =
                 noteTracker != null ? noteTracker : selectTracker(mark == null ? UNTRACKED_AUTHOR : mark.author());
-        Attributes attributes = alignment.translateAttributes(source);
         String text = createRun(returned, index).text();
+        DeltaBuilder builder = inserts.computeIfAbsent(sentIndex, key -> Delta.builder());
+        if (lastInsertion != null
+                && lastInsertion.tracker == tracker
+                && lastInsertion.source.equals(source)
+                && text.charAt(0) != Schema.OBJECT_CHARACTER) {
+            builder.insert(text, lastInsertion.result);
+            return;
+        }
+        meter.checkCaller();
+        Attributes attributes = alignment.translateAttributes(source);
         if (source.hasValue("ref")) {
             Optional<String> bookmark = alignment.findSentBookmark(source);
             if (bookmark.isEmpty()) {
@@ -208,7 +254,9 @@ public final class DraftComparison {
                     ? attributes.without("ref").without("refForm").without("refNumeric")
                     : attributes.with("ref", bookmark.get());
         }
-        inserts.computeIfAbsent(sentIndex, key -> Delta.builder()).insert(text, tracker.trackInsert(attributes));
+        Attributes marked = tracker.trackInsert(attributes);
+        builder.insert(text, marked);
+        lastInsertion = new MarkedCharacter<>(source, tracker, marked);
         if (noteTracker == null && !Alignment.getNoteId(source).isEmpty()) {
             noteChanges.add(() -> insertNote(Alignment.getNoteId(source), tracker));
         }

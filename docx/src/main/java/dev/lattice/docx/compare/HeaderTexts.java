@@ -1,10 +1,11 @@
 package dev.lattice.docx.compare;
 
+import dev.lattice.docx.Headers;
+import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Template;
+import dev.lattice.docx.read.Styles;
 import dev.lattice.docx.xml.Element;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
+import dev.lattice.ot.Delta;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -13,26 +14,9 @@ final class HeaderTexts {
     private HeaderTexts() {}
 
     /** Returns the letters of each. Digits are left out, because programs update page numbers. */
-    static Set<String> readTexts(Template template) {
-        List<Element> sections = new ArrayList<>(List.of(template.getPart("sectPr")));
-        template.getEntries().forEach(entry -> sections.add(entry.getChild("sectPr")));
-        boolean hasEvenPages =
-                template.getPart("settings").getChild("evenAndOddHeaders").isOn();
-        Set<String> displayedIds = new HashSet<>();
-        for (Element section : sections) {
-            for (Element reference : section.children()) {
-                boolean isDisplayed = switch (reference.getAttribute("type")) {
-                    case "first" -> section.getChild("titlePg").isOn();
-                    case "even" -> hasEvenPages;
-                    default -> true;
-                };
-                if (isDisplayed) {
-                    displayedIds.add(reference.getAttribute("r:id"));
-                }
-            }
-        }
-        return template.getHeadersAndFooters().stream()
-                .filter(part -> displayedIds.contains(part.getAttribute("id")))
+    static Set<String> readTexts(Template template, Delta content, MemoryMeter meter) {
+        var styles = new Styles(template.getPart("styles"), meter);
+        return Headers.listDisplayedParts(template, content.getComponents(), styles).values().stream()
                 .map(part -> readText(part).replaceAll("\\P{L}", ""))
                 .filter(text -> !text.isEmpty())
                 .collect(Collectors.toSet());

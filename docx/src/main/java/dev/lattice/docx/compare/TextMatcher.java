@@ -1,29 +1,19 @@
 package dev.lattice.docx.compare;
 
-import com.github.difflib.algorithm.Change;
-import com.github.difflib.algorithm.myers.MyersDiff;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.WordBoundaries;
 import dev.lattice.protocol.content.ObjectKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the characters that two drafts share: equal lines first, and then equal words between them. Past a budget, text has no match. */
+/** Finds the characters that two drafts share: equal lines first, and then equal words between them. */
 final class TextMatcher {
-    private static final long MAX_SEARCH_COMPARISONS = 10_000_000;
-    private static final long MAX_TOTAL_COMPARISONS = 100_000_000;
-
     /** The characters {@code indexes[start]} to before {@code indexes[end]}. Tokens with equal keys have equal lengths. */
     private record Token(String key, int start, int end) {}
 
     private record Match(Token sent, Token returned) {}
-
-    private static final class BudgetException extends RuntimeException {
-        private static final long serialVersionUID = 1L;
-    }
 
     /** The compared characters of one story. */
     private record View(Draft draft, int[] indexes, String text) {
@@ -86,15 +76,14 @@ final class TextMatcher {
     private final Draft sent;
     private final Draft returned;
     private final int[] sentIndexes;
-    private final MemoryMeter meter;
-    private long comparisonCount;
+    private final TokenDiff diff;
 
     /** @param sentIndexes gets, at the index of each matched character of {@code returned}, its index in {@code sent} */
     TextMatcher(Draft sent, Draft returned, int[] sentIndexes, MemoryMeter meter) {
         this.sent = sent;
         this.returned = returned;
         this.sentIndexes = sentIndexes;
-        this.meter = meter;
+        diff = new TokenDiff(meter);
     }
 
     void matchCharacters(int[] sentCharacters, int[] returnedCharacters) {
@@ -133,49 +122,13 @@ final class TextMatcher {
         }
     }
 
-    private List<Match> matchTokens(List<Token> allLeft, List<Token> allRight) {
-        // The search is quadratic in the number of differences, of which these need none.
-        List<Token> left = selectShared(allLeft, allRight);
-        List<Token> right = selectShared(allRight, allLeft);
-        List<Match> matches = new ArrayList<>();
-        if (left.isEmpty()) {
-            return matches;
-        }
-        // Throws once the client has left.
-        meter.addBytes(0);
-        long maxCount = Math.min(comparisonCount + MAX_SEARCH_COMPARISONS, MAX_TOTAL_COMPARISONS) + left.size();
-        List<Change> changes;
-        try {
-            changes = new ArrayList<>(new MyersDiff<Token>((first, second) -> {
-                        if (++comparisonCount > maxCount) {
-                            throw new BudgetException();
-                        }
-                        return first.key.hashCode() == second.key.hashCode() && first.key.equals(second.key);
-                    })
-                    .computeDiff(left, right, null));
-        } catch (BudgetException exception) {
-            return matches;
-        }
-        changes.sort((first, second) -> first.startOriginal != second.startOriginal
-                ? first.startOriginal - second.startOriginal
-                : first.startRevised - second.startRevised);
-        int leftIndex = 0;
-        int rightIndex = 0;
-        for (Change change : changes) {
-            while (leftIndex < change.startOriginal) {
-                matches.add(new Match(left.get(leftIndex++), right.get(rightIndex++)));
-            }
-            leftIndex = change.endOriginal;
-            rightIndex = change.endRevised;
-        }
-        while (leftIndex < left.size()) {
-            matches.add(new Match(left.get(leftIndex++), right.get(rightIndex++)));
-        }
-        return matches;
+    private List<Match> matchTokens(List<Token> left, List<Token> right) {
+        return diff.findPairs(listKeys(left), listKeys(right)).stream()
+                .map(pair -> new Match(left.get(pair.leftIndex()), right.get(pair.rightIndex())))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    private static List<Token> selectShared(List<Token> tokens, List<Token> others) {
-        Set<String> keys = others.stream().map(Token::key).collect(Collectors.toSet());
-        return tokens.stream().filter(token -> keys.contains(token.key)).toList();
+    private static List<String> listKeys(List<Token> tokens) {
+        return tokens.stream().map(Token::key).toList();
     }
 }

@@ -48,7 +48,7 @@ public final class DocumentReader {
         readNotes(file, context, false, notes);
         readNotes(file, context, true, notes);
         List<Element> templateParts = new ArrayList<>(List.of(stylesRoot, numberingRoot, settings, lastSection));
-        templateParts.addAll(TemplateReader.readParts(file, sections.getPartIds(), omissions));
+        templateParts.addAll(TemplateReader.readParts(file, sections.getPartIds(), styles, omissions));
         return new WordDocument(blocks, notes, templateParts, CommentReader.readComments(context));
     }
 

@@ -10,6 +10,7 @@ import dev.lattice.docx.read.Styles.RunStyle;
 import dev.lattice.docx.read.Styles.Style;
 import dev.lattice.docx.xml.Element;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,9 @@ final class InlineReader {
     private final FieldStack fields;
     private final Style paragraphStyle;
     private final List<Inline> inlines = new ArrayList<>();
+    /** By the properties of a run and a {@code sym}, both together. */
+    private final Map<List<Element>, Element> symbolProperties = new HashMap<>();
+
     private @Nullable String link;
 
     /** Whether the last field was deleted as a whole. Otherwise a deleted part of its instruction no longer applies. */
@@ -155,10 +159,13 @@ final class InlineReader {
     private void addSymbol(int code, String fontName, RunStyle style) {
         String text = Symbols.decodeSymbol(code, fontName, context.omissions());
         RunFormat format = style.format();
-        List<Element> properties = new ArrayList<>(format.properties().children());
-        properties.add(Element.create(
-                "sym", Map.of("font", fontName, "char", "%04X".formatted(code), "text", text), List.of()));
-        Element retained = context.retainElement(format.properties().withChildren(properties));
+        Element symbol = Element.create(
+                "sym", Map.of("font", fontName, "char", "%04X".formatted(code), "text", text), List.of());
+        Element retained = symbolProperties.computeIfAbsent(List.of(format.properties(), symbol), key -> {
+            List<Element> properties = new ArrayList<>(format.properties().children());
+            properties.add(symbol);
+            return context.retainElement(format.properties().withChildren(properties));
+        });
         addText(text, new RunStyle(format.withProperties(retained), style.fontName(), style.language()));
     }
 

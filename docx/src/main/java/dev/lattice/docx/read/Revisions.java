@@ -23,10 +23,10 @@ final class Revisions {
                 && !container.getChild("sdtPr").getChild("docPartObj").isPresent()) {
             omissions.addOmission(Omission.FORM_CONTROLS);
         }
-        if (INSERTIONS.contains(container.name())) {
+        if (isInsertion(container)) {
             return new Tracking(readAuthor(container), outer.deletedBy());
         }
-        return DELETIONS.contains(container.name()) ? new Tracking(outer.insertedBy(), readAuthor(container)) : outer;
+        return isDeletion(container) ? new Tracking(outer.insertedBy(), readAuthor(container)) : outer;
     }
 
     /** Returns the author of the suggestion for {@code revision}. */
@@ -43,10 +43,22 @@ final class Revisions {
 
     /** Returns {@code properties} without its tracked changes. */
     static Element removeMarks(Element properties) {
-        return properties.removeChildren(property -> property.name().endsWith("Change")
-                || property.name().equals("cellMerge")
-                || INSERTIONS.contains(property.name())
-                || DELETIONS.contains(property.name()));
+        return properties.removeChildren(Revisions::isMark);
+    }
+
+    static boolean isMark(Element element) {
+        return element.name().endsWith("Change")
+                || element.name().equals("cellMerge")
+                || isInsertion(element)
+                || isDeletion(element);
+    }
+
+    static boolean isInsertion(Element element) {
+        return INSERTIONS.contains(element.name());
+    }
+
+    static boolean isDeletion(Element element) {
+        return DELETIONS.contains(element.name());
     }
 
     /** Returns what applies to the paragraph mark, run, row or cell that has {@code properties}. */

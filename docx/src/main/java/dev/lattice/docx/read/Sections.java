@@ -1,5 +1,6 @@
 package dev.lattice.docx.read;
 
+import dev.lattice.docx.Headers;
 import dev.lattice.docx.Omission;
 import dev.lattice.docx.Omissions;
 import dev.lattice.docx.model.Tracking;
@@ -43,7 +44,7 @@ final class Sections {
         return new LinkedHashMap<>(noteNumbers);
     }
 
-    /** Returns the relationship IDs of the finished sections' headers and footers. */
+    /** Returns the relationship IDs of the headers and footers that the finished sections display. */
     Set<String> getPartIds() {
         return partIds;
     }
@@ -60,11 +61,12 @@ final class Sections {
                 children.add(child);
             } else if (List.of("default", "first", "even").contains(child.getAttribute("type"))) {
                 inheritedReferences.put(child.name() + child.getAttribute("type"), child);
-                partIds.add(child.getAttribute("r:id"));
             }
         }
         children.addAll(0, inheritedReferences.values());
-        return Element.create("sectPr", Map.of(), children);
+        Element section = Element.create("sectPr", Map.of(), children);
+        partIds.addAll(Headers.listDisplayedIds(section, settings));
+        return section;
     }
 
     private int countNotes(Element section, boolean isEndnote, int previousCount) {

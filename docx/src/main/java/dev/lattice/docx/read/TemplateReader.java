@@ -40,14 +40,16 @@ final class TemplateReader {
         return Element.create("settings", Map.of(), settings);
     }
 
-    static List<Element> readParts(WordPackage file, Set<String> headerIds, Omissions omissions) {
+    static List<Element> readParts(WordPackage file, Set<String> headerIds, Styles styles, Omissions omissions) {
         List<Element> parts = new ArrayList<>(List.of(file.readPartOfType("theme"), file.readPartOfType("fontTable")));
         parts.get(1).children().stream()
                 .filter(font ->
                         font.children().stream().anyMatch(child -> child.name().startsWith("embed")))
                 .forEach(font -> omissions.addOmission(Omission.FONTS));
         for (String id : headerIds) {
-            file.findPartById(id).ifPresent(part -> parts.add(readHeader(file, id, part, omissions)));
+            file.findPartById(id)
+                    .ifPresent(part -> parts.add(
+                            HeaderRevisions.resolvePart(readHeader(file, id, part, omissions), styles, omissions)));
         }
         return parts;
     }

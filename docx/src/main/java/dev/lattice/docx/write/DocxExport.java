@@ -123,9 +123,7 @@ public final class DocxExport {
         addElementPart("settings", template.isEmpty() ? DEFAULT_SETTINGS : template.getPart("settings"));
         addElementPart("theme", template.getPart("other:theme"));
         addElementPart("fontTable", template.getPart("fonts"));
-        template.getHeadersAndFooters().stream()
-                .limit(DocxFormat.MAX_XML_ENTRY_COUNT)
-                .forEach(this::addHeader);
+        context.headers.forEach(this::addHeader);
     }
 
     private void addElementPart(String type, Element root) {
@@ -138,11 +136,10 @@ public final class DocxExport {
         }
     }
 
-    /** Adds a header or a footer. Its ID is that of the source, which the sections name. */
-    private void addHeader(Element part) {
+    /** Adds a header or a footer. The sections name it by {@code id}. */
+    private void addHeader(String id, Element part) {
         String type = part.getChild("hdr").isPresent() ? "header" : "footer";
         Element source = part.getChild(type.equals("header") ? "hdr" : "ftr");
-        String id = part.getAttribute("id");
         if (!source.isPresent() || !id.matches("(?!part-)[A-Za-z_][\\w.-]*") || !headerIds.add(id)) {
             return;
         }

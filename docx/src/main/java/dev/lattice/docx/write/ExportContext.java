@@ -1,5 +1,6 @@
 package dev.lattice.docx.write;
 
+import dev.lattice.docx.Headers;
 import dev.lattice.docx.MemoryMeter;
 import dev.lattice.docx.Template;
 import dev.lattice.docx.xml.Element;
@@ -20,8 +21,12 @@ final class ExportContext {
 
     final Layout layout;
     final Template template;
+    final List<Element> styleEntries;
     final StyleSheet styles;
     final NumberingWriter lists;
+    /** By the IDs of their relationships. */
+    final Map<String, Element> headers;
+
     final TextBoxes boxes;
     final CommentWriter comments;
     final RevisionWriter revisions;
@@ -41,8 +46,10 @@ final class ExportContext {
         }
         layout = new Layout(content, meter::addBytes);
         template = Template.parseValue(templateValue, meter);
+        styleEntries = template.listStyleEntries(content);
         styles = new StyleSheet(template);
-        lists = new NumberingWriter(template.getPart("numbering"), styles.getStyles());
+        lists = new NumberingWriter(template.getNumbering(content), styles.getStyles());
+        headers = Headers.listDisplayedParts(template, content, styles.getStyles());
         boxes = new TextBoxes(template);
         comments = new CommentWriter(content, threads, meter);
         layout.visitBlocks(block -> {

@@ -4,6 +4,7 @@ import static dev.lattice.docx.DocxFormat.INDENT_TWIPS;
 import static dev.lattice.protocol.content.ListDefinition.LEVEL_COUNT;
 
 import dev.lattice.docx.DocxException;
+import dev.lattice.docx.LabelWords;
 import dev.lattice.docx.read.Numbering;
 import dev.lattice.docx.read.Numbering.ListInstance;
 import dev.lattice.docx.read.Styles;
@@ -18,10 +19,12 @@ import dev.lattice.protocol.content.ListDefinition;
 import dev.lattice.protocol.content.ListDefinition.Level;
 import dev.lattice.protocol.content.NumberFormats;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -47,6 +50,7 @@ final class NumberingWriter {
     private final Map<CounterKey, AbstractList> abstractLists = new LinkedHashMap<>();
     private final Map<ListKey, Integer> addedIds = new LinkedHashMap<>();
     private final TreeMap<Integer, Integer> restartCountsByLine = new TreeMap<>(Map.of(-1, 0));
+    private final Set<String> usedCounterIds = new HashSet<>();
     private boolean hasDefaultClause;
     private int lastId;
 
@@ -83,6 +87,7 @@ final class NumberingWriter {
         Label label = line.label();
         if (label != null) {
             ListKey key = createKey(line, label);
+            usedCounterIds.add(key.list.counterId());
             if (key.fixedLevel >= 0 || !templateIds.containsKey(key.list)) {
                 abstractLists.computeIfAbsent(
                         new CounterKey(key.list.counterId(), key.restartCount),
@@ -113,11 +118,16 @@ final class NumberingWriter {
 
     void writeNumbering(XmlWriter xml) {
         xml.appendMarkup("<w:numbering" + Namespaces.DECLARATIONS + ">");
-        templateRoot.getChildren("abstractNum").forEach(list -> ElementWriter.writeElement(xml, list));
+        Element root = LabelWords.removeWords(
+                templateRoot,
+                LabelWords.listDefinitionsWithWords(templateRoot).stream()
+                        .filter(definitions -> !usedCounterIds.contains(ElementWriter.computeId(definitions.get(0))))
+                        .toList());
+        root.getChildren("abstractNum").forEach(list -> ElementWriter.writeElement(xml, list));
         abstractLists.values().stream()
                 .filter(list -> list.levels.isEmpty())
                 .forEach(list -> writeAbstractList(xml, list));
-        templateRoot.getChildren("num").forEach(list -> ElementWriter.writeElement(xml, list));
+        root.getChildren("num").forEach(list -> ElementWriter.writeElement(xml, list));
         addedIds.forEach((key, id) -> writeConcreteList(xml, key, id));
         xml.appendMarkup("</w:numbering>");
     }

@@ -23,7 +23,7 @@ final class ParagraphStyles {
 
     ParagraphStyles(ExportContext context) {
         this.context = context;
-        for (Element entry : context.template.getEntries()) {
+        for (Element entry : context.styleEntries) {
             listEntries.putIfAbsent(
                     List.of(
                             entry.getAttribute("list"),

@@ -5,24 +5,88 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An XML element. An absent one is {@link #ABSENT}, and an absent attribute is empty.
- *
- * @param prefix that of {@link Namespaces}, or empty for any other namespace
- * @param name the local name, with the prefix {@code m:} for math, and {@code other:} outside WordprocessingML
- * @param attributes by local name, with a prefix if their namespace is not the usual one of the element
- * @param text empty unless the element is one that holds a run's text
+ * An immutable XML element. An absent one is {@link #ABSENT}, and an absent attribute is empty. Its hash and its size take
+ * constant time, because many runs and cells share one element of properties, which may be large.
  */
-public record Element(String prefix, String name, Map<String, String> attributes, List<Element> children, String text) {
+public final class Element {
     public static final Element ABSENT = new Element("", "", Map.of(), List.of(), "");
 
     private static final Pattern INTEGER = Pattern.compile("[-+]?[0-9]{1,9}");
+
+    private final String prefix;
+    private final String name;
+    private final Map<String, String> attributes;
+    private final List<Element> children;
+    private final String text;
+    private final int hash;
+    private final long byteCount;
+
+    Element(String prefix, String name, Map<String, String> attributes, List<Element> children, String text) {
+        this.prefix = prefix;
+        this.name = name;
+        this.attributes = attributes;
+        this.children = children;
+        this.text = text;
+        hash = Objects.hash(name, attributes, children, text);
+        long totalBytes = XmlReader.ELEMENT_BYTES + 2L * text.length();
+        for (String value : attributes.values()) {
+            totalBytes += XmlReader.STRING_BYTES + 2L * value.length();
+        }
+        for (Element child : children) {
+            totalBytes += child.byteCount;
+        }
+        byteCount = totalBytes;
+    }
+
+    /** Returns that of {@link Namespaces}, or the empty string for any other namespace. */
+    public String prefix() {
+        return prefix;
+    }
+
+    /** Returns the local name, with the prefix {@code m:} for math, and {@code other:} outside WordprocessingML. */
+    public String name() {
+        return name;
+    }
+
+    /** Returns them by local name, with a prefix if their namespace is not the usual one of the element. */
+    public Map<String, String> attributes() {
+        return attributes;
+    }
+
+    public List<Element> children() {
+        return children;
+    }
+
+    /** Returns the empty string unless the element is one that holds a run's text. */
+    public String text() {
+        return text;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof Element element
+                        && hash == element.hash
+                        && prefix.equals(element.prefix)
+                        && name.equals(element.name)
+                        && text.equals(element.text)
+                        && attributes.equals(element.attributes)
+                        && children.equals(element.children));
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
 
     public boolean isPresent() {
         return this != ABSENT;
@@ -82,11 +146,7 @@ public record Element(String prefix, String name, Map<String, String> attributes
 
     /** Returns about how much memory this element and its descendants take. */
     public long estimateBytes() {
-        long byteCount = XmlReader.ELEMENT_BYTES + 2L * text.length();
-        for (String value : attributes.values()) {
-            byteCount += XmlReader.STRING_BYTES + 2L * value.length();
-        }
-        return byteCount + children.stream().mapToLong(Element::estimateBytes).sum();
+        return byteCount;
     }
 
     public Element withChildren(List<Element> newChildren) {

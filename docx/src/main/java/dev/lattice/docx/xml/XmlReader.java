@@ -32,6 +32,9 @@ public final class XmlReader {
     private final MemoryMeter meter;
     private final Consumer<Element> bodyVisitor;
     private final Set<String> symbols = new HashSet<>();
+    /** The distinct properties in the current child of the body. The cells of a large table repeat a few. */
+    private final Map<Element, Element> sharedProperties = new HashMap<>();
+
     private long treeBytes;
     private long tokenBytes;
     private long maxTokenBytes;
@@ -101,13 +104,14 @@ public final class XmlReader {
         for (int event = readEvent(parser); event != XMLStreamConstants.END_ELEMENT; event = readEvent(parser)) {
             if (event == XMLStreamConstants.START_ELEMENT) {
                 long previousBytes = treeBytes;
-                Element child = readElement(parser, depth + 1);
+                Element child = shareProperties(readElement(parser, depth + 1), previousBytes);
                 if (child.name().equals("other:AlternateContent")) {
                     selectAlternative(child).children().forEach(addChild);
                 } else {
                     addChild.accept(child);
                 }
                 if (addChild == bodyVisitor) {
+                    sharedProperties.clear();
                     chargeTree(previousBytes - treeBytes);
                 }
             } else if (text != null && event != XMLStreamConstants.COMMENT && parser.hasText()) {
@@ -118,19 +122,30 @@ public final class XmlReader {
         return new Element(prefix, name, attributes, List.copyOf(children), text == null ? "" : text.toString());
     }
 
+    /** Returns an earlier element that equals {@code element}, if that holds properties, and releases its memory. */
+    private Element shareProperties(Element element, long previousBytes) {
+        Element shared = element.name().endsWith("Pr") ? sharedProperties.putIfAbsent(element, element) : null;
+        if (shared == null) {
+            return element;
+        }
+        chargeTree(previousBytes - treeBytes);
+        return shared;
+    }
+
     private Map<String, String> readAttributes(XMLStreamReader parser) {
         Map<String, String> attributes = new HashMap<>();
         for (int index = 0; index < parser.getAttributeCount(); index++) {
             String name = parser.getAttributeLocalName(index);
             chargeName(parser.getAttributePrefix(index), name);
             String value = parser.getAttributeValue(index);
-            chargeTree(STRING_BYTES + 2L * value.length());
             String namespace = Objects.toString(parser.getAttributeNamespace(index), "");
             String prefix = Namespaces.getPrefix(namespace);
-            if (namespace.isEmpty() || prefix.equals("w") || prefix.equals("m") || isThreadAttribute(name)) {
-                attributes.put(name, value);
-            } else if (!prefix.isEmpty()) {
-                attributes.put(prefix + ":" + name, value);
+            boolean isUnqualified =
+                    namespace.isEmpty() || prefix.equals("w") || prefix.equals("m") || isThreadAttribute(name);
+            // Word writes the IDs of its editing sessions on every paragraph, run and row.
+            if ((isUnqualified || !prefix.isEmpty()) && !name.startsWith("rsid")) {
+                chargeTree(STRING_BYTES + 2L * value.length());
+                attributes.put(isUnqualified ? name : prefix + ":" + name, value);
             }
         }
         return attributes.size() > 1 ? attributes : Map.copyOf(attributes);

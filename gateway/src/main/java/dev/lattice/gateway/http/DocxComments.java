@@ -31,7 +31,7 @@ final class DocxComments {
 
     /** Reads the selected version. Only the current one of a document that is not frozen has threads. */
     static CompletableFuture<CommentedVersion> readVersion(ApiCall call) {
-        String selection = readParameter(call, "all", "shared", "none");
+        String selection = readParameter(call, "shared", "all", "none");
         if (selection.equals("none")
                 || call.findQueryParameter("seq").isPresent()
                 || call.findQueryParameter("time").isPresent()) {

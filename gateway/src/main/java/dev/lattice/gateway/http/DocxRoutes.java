@@ -8,6 +8,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.codec.DeltaJson;
@@ -33,7 +34,7 @@ final class DocxRoutes {
     private DocxRoutes() {}
 
     static CompletableFuture<ApiResponse> importDocument(ApiCall call) {
-        return call.parseBodyMetered(DocxRoutes::parseFile).thenCompose(file -> {
+        return parseFile(call).thenCompose(file -> {
             DocxComments.Selection selection = DocxComments.selectThreads(call, file);
             return ContentUpload.createDocument(call, file.content())
                     .thenCompose(committed -> DocxComments.storeThreads(call, committed.seq(), selection.threads())
@@ -46,7 +47,7 @@ final class DocxRoutes {
     }
 
     private static CompletableFuture<ApiResponse> convertFile(ApiCall call) {
-        return call.parseBodyMetered(DocxRoutes::parseFile)
+        return parseFile(call)
                 .thenCompose(file -> call.convertInPieces(
                         file.content().size(),
                         () -> call.renderJson(file.content().size(), json -> {
@@ -56,8 +57,14 @@ final class DocxRoutes {
                         })));
     }
 
-    private static DocxImport parseFile(ByteChunks body, CostMeter meter) {
-        DocxImport file = runMetered(body, meter, memory -> DocxImport.convertFile(body.joinChunks(), memory));
+    private static CompletableFuture<DocxImport> parseFile(ApiCall call) {
+        boolean encryptsTemplate = call.isEnabled(Feature.ENCRYPTED_TEMPLATE_ENTRIES);
+        return call.parseBodyMetered((body, meter) -> parseFile(body, encryptsTemplate, meter));
+    }
+
+    private static DocxImport parseFile(ByteChunks body, boolean encryptsTemplate, CostMeter meter) {
+        DocxImport file =
+                runMetered(body, meter, memory -> DocxImport.convertFile(body.joinChunks(), encryptsTemplate, memory));
         meter.releaseBytes(Math.max(0, meter.getByteCount() - file.content().size()));
         return file;
     }
@@ -69,7 +76,7 @@ final class DocxRoutes {
             meter.addBytes(body.size());
             return conversion.apply(byteCount -> {
                 // Throws once the client has left.
-                meter.addCost(1);
+                meter.addCost(byteCount == 0 ? 0 : 1);
                 usedBytes[0] += byteCount;
                 if (usedBytes[0] > meter.getByteCount()) {
                     meter.addBytes(usedBytes[0] - meter.getByteCount() + RESERVATION_BYTES);
