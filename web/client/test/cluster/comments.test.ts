@@ -297,7 +297,10 @@ it("adds the new comments of a returned draft once, on the text that they cover 
     expect(await history.importReturnedDraft(1, file, { comments: "shared" })).toMatchObject({ seq: 3, omissions: [] });
   }
   await addThread(offline, "Seller", "Internal");
-  await history.importReturnedDraft(1, await clients.sam.getHistory("offline").exportDocx(undefined, { comments: "all" }));
+  await history.importReturnedDraft(
+    1,
+    await clients.sam.getHistory("offline").exportDocx(undefined, { comments: "all" }),
+  );
 
   const [price, term, duty] = ["250300: Untracked", "24 months: Fixed term / Too long", "knowingly: Tracked"];
   await expect.poll(() => describeThreads(bea)).toEqual([price, term, "Seller: Internal", duty]);

@@ -1,5 +1,5 @@
 import { type Attributes } from "../../src/node.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug, testOpenBug } from "./support/scenario.js";
 import {
   createBookmark,
   createCell,
@@ -428,7 +428,7 @@ testOpenBug("word-18: a tracked row's covered cells are part of its suggestion",
 });
 
 // The control's table has 100 rows.
-testOpenBug(
+testFixedBug(
   "limits-6: a sorted table hides no tracked change of the body",
   async ({ api, createCaller, isControl }) => {
     const clauses = Array.from(

@@ -2,7 +2,7 @@ import { inflateSync } from "node:zlib";
 import { type Attributes, type Op } from "../../src/node.js";
 import { type Caller } from "./support/caller.js";
 import { readPrintedText, saveWithLibreOffice } from "./support/libreoffice.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug, testOpenBug } from "./support/scenario.js";
 import {
   createDeletion,
   createDocx,
@@ -14,7 +14,7 @@ import {
 } from "./support/word-builder.js";
 import { changePart, findPartsWithText, MAIN_PART, readMainPart, readParts } from "./support/word-package.js";
 
-testOpenBug("word-6: a header's deleted and hidden text stays out of clean exports", async ({ api, isControl }) => {
+testFixedBug("word-6: a header's deleted and hidden text stays out of clean exports", async ({ api, isControl }) => {
   const cases: [name: string, paragraph: string, privateText: string][] = [
     [
       "tracked deletion",
@@ -49,7 +49,7 @@ testOpenBug("word-6: a header's deleted and hidden text stays out of clean expor
   return failures;
 });
 
-testOpenBug("word-7: a deleted section's header stays out of exports", async ({ api, isControl }) => {
+testFixedBug("word-7: a deleted section's header stays out of exports", async ({ api, isControl }) => {
   const PRIVATE_TEXT = "PRIVILEGED: floor price USD 4m";
   // The control has the private text in the section's body.
   const coverText = isControl ? PRIVATE_TEXT : "Cover note to the client";
@@ -80,7 +80,7 @@ testOpenBug("word-7: a deleted section's header stays out of exports", async ({ 
 });
 
 // In the control, the imported file lacks those parts.
-testOpenBug("access-11: the template has no text of deleted parts", async ({ createCaller, isControl }) => {
+testFixedBug("access-11: the template has no text of deleted parts", async ({ createCaller, isControl }) => {
   const TEXT_BOX =
     '<w:p><w:r><w:pict><v:shape alt="Text Box: INTERNAL we accept USD 4,100,000" style="width:100pt;height:50pt">' +
     `<v:textbox><w:txbxContent>${createParagraph("INTERNAL we accept USD 4,100,000")}</w:txbxContent></v:textbox></v:shape></w:pict></w:r></w:p>`;

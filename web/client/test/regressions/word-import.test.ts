@@ -1,5 +1,5 @@
 import { type Caller, normalizeText } from "./support/caller.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug, testOpenBug } from "./support/scenario.js";
 import {
   createBookmark,
   createCell,
@@ -240,7 +240,7 @@ testOpenBug("word-20: a tracked paragraph mark after a run-in heading is a sugge
   return failures;
 });
 
-testOpenBug("word-16: a price list of 3,000 rows is imported", async ({ api, isControl }) => {
+testFixedBug("word-16: a price list of 3,000 rows is imported", async ({ api, isControl }) => {
   const ROW_COUNT = isControl ? 500 : 3_000;
   const COLUMN_COUNT = 8;
   const FONT =

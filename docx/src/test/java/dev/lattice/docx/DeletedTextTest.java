@@ -29,6 +29,7 @@ import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plants a word in each part of a file that the editor does not show, and searches for it once that part is deleted. */
 class DeletedTextTest {
@@ -96,6 +97,18 @@ class DeletedTextTest {
                         .isEmpty();
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A template that was stored below level 6 is not encrypted",
+            withExceptions = AssertionError.class)
+    void templateOfLevel5HasNoDeletedText() throws IOException {
+        Delta content = TestFile.decodeContent(createFile(PARTS).importFile());
+        Delta lastNewline = content.compose(
+                Delta.builder().delete(content.getInsertedLength() - 1).build());
+
+        assertThat(findPlantedWords(inflateTemplate(lastNewline))).isEmpty();
     }
 
     @Test
