@@ -4,4 +4,4 @@ A model tester found it on `3758fb5e` (word-11). `Element` was a record, whose h
 
 **Fix.** An element computes its hash and size once. That also ends the same cost for a table's properties and its cells. A run's properties are copied once for each distinct symbol, instead of for each symbol. The loops that map runs and references check for a caller that has left.
 
-**Test.** `ConversionCostTest.importGrowsWithItsFile`. The tester's script passes.
+**Test.** `ConversionCostTest.importGrowsWithItsFile`, whose first two cases had not ended after 40 s on `3758fb5e`. The tester's script passes.

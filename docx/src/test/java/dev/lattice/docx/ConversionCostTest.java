@@ -32,7 +32,7 @@ class ConversionCostTest {
 
     private static final String CLAUSE = "The buyer shall pay the price within thirty days after the closing.";
 
-    /** @param createSent null for an import */
+    /** @param createSent unused by an import */
     record Workload(String name, IntFunction<TestFile> createSent, IntFunction<TestFile> createFile) {
         @Override
         public String toString() {
@@ -44,17 +44,17 @@ class ConversionCostTest {
         return Stream.of(
                 new Workload(
                         "run properties and tabs",
-                        null,
+                        size -> new TestFile(""),
                         size -> new TestFile("<p><r><rPr>" + createProperties(size) + "</rPr>" + "<tab/>".repeat(size)
                                 + "</r></p>")),
                 new Workload(
                         "run properties and symbols",
-                        null,
+                        size -> new TestFile(""),
                         size -> new TestFile("<p><r><rPr>" + createProperties(size) + "</rPr>"
                                 + "<sym @font='Symbol' @char='F061'/>".repeat(size) + "</r></p>")),
                 new Workload(
                         "table properties and cells",
-                        null,
+                        size -> new TestFile(""),
                         size -> new TestFile("<tbl><tblPr>" + createProperties(size) + "</tblPr>"
                                 + "<tr><tc><p/></tc></tr>".repeat(size) + "</tbl>")));
     }
