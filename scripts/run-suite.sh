@@ -51,6 +51,7 @@ case $suite in
     ;;
   web) VITEST_MAX_WORKERS=$core_count npm --prefix web test --workspaces ;;
   editor-[1-3]) run_browser_tests chromium "${suite#*-}/3" ;;
+  editor-bugs) npm --prefix web run test:regressions --workspace editor ;;
   firefox-[1-4]) run_browser_tests firefox "${suite#*-}/4" ;;
   sdk) VITEST_MAX_WORKERS=$(((core_count + 1) / 2)) npm --prefix web run test:cluster --workspace client ;;
   regressions) npm --prefix web run test:regressions --workspace client ;;

@@ -11,6 +11,7 @@ conformance       4  65
 editor-1          4 280
 editor-2          4 280
 editor-3          4 235
+editor-bugs       4 150
 faults            4  90
 firefox-1         4 270
 firefox-2         4 190

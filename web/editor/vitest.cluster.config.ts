@@ -17,6 +17,7 @@ export default defineConfig({
           maxWorkers: "50%",
         },
       },
+      { test: { ...TIMEOUTS, name: "regressions", include: ["test/regressions/*.test.ts"], maxWorkers: "50%" } },
       // All files share one cluster, so those that kill its nodes run in turn, after the others.
       {
         test: {

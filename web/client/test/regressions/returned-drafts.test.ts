@@ -587,3 +587,28 @@ testOpenBug(
     ];
   },
 );
+
+// In the control, the file keeps the suggestion.
+testOpenBug("review-5: a draft that rejects a sent suggestion returns the original", async ({ api, isControl }) => {
+  await api.requireSuccess("PUT", "deal", { text: "The term is 24 months, at least.\n" });
+  const seq = await api.saveEdit("deal", 1, [{ retain: 12 }, { insert: "36 months" }, { delete: 9 }], {
+    suggest: true,
+  });
+  const file = isControl ? await api.exportDocx("deal") : await api.exportDocx("deal", "suggestions=rejected");
+  await api.importReturnedDraft("deal", file, seq);
+  await api.decideSuggestions("deal", "reject", "alice");
+  const actual = await api.exportResolvedText("deal", "accepted");
+  return actual === "The term is 24 months, at least." ? [] : [actual];
+});
+
+// In the control, the first file is not imported.
+testOpenBug("review-10: a corrected copy of a returned draft adds only its correction", async ({ api, isControl }) => {
+  const createContract = (months: string, law: string) =>
+    createDocx([createParagraph(createRun("The term is ") + months + createRun(" months.")), createParagraph(law)]);
+  const { id } = await api.importFile(createContract(createRun("24"), "English law."));
+  const months = createDeletion("24") + createInsertion("12");
+  if (!isControl) await api.importReturnedDraft(id, createContract(months, "English law."));
+  await api.importReturnedDraft(id, createContract(months, "French law."));
+  const actual = await api.exportResolvedText(id, "accepted");
+  return actual === "The term is 12 months. / French law." ? [] : [actual];
+});

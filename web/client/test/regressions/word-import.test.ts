@@ -16,7 +16,13 @@ import {
   createTable,
   createTrackedMark,
 } from "./support/word-builder.js";
-import { CONTENT_TYPES_PART, MAIN_PART, modifyParts, RELATIONSHIP_NAMESPACE } from "./support/word-package.js";
+import {
+  changePart,
+  CONTENT_TYPES_PART,
+  MAIN_PART,
+  modifyParts,
+  RELATIONSHIP_NAMESPACE,
+} from "./support/word-package.js";
 
 /** Returns no message if `file` is imported, and its normalized text export equals `expectedText`. */
 async function checkImportedText(api: Caller, id: string, file: Buffer, expectedText: string): Promise<string[]> {
@@ -382,4 +388,19 @@ testOpenBug("reports-2-7: a file without a content type for relationships is imp
   });
 
   return checkImportedText(api, "import", file, "1. The lease ends on 31 May.");
+});
+
+// In the control, the reference has only the switch \n.
+testOpenBug("draft-2: an import keeps the text of a reference with the switches \\r and \\w", ({ api, isControl }) => {
+  const clauses = [
+    createClause("Part"),
+    createClause("Fees", "", 1),
+    createClause(createBookmark("_Ref1", "Rates"), "", 2),
+  ];
+  const [shownText, switches] = isControl ? ["(a)", "\\n"] : ["Section 1(a)", "\\r \\w"];
+  const sentence = createParagraph(createRun("See ") + createReference("_Ref1", shownText, switches));
+  const file = changePart(createDocx([...clauses, sentence]), "word/numbering.xml", (xml) =>
+    xml.replace("%1.%2", "Section %2"),
+  );
+  return checkImportedText(api, "import", file, `1. Part / Section 1 Fees / (a) Rates / See ${shownText}`);
 });
