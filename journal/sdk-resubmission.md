@@ -54,4 +54,4 @@ The guess that this was the only case was wrong: in 10 of 40,000 random sequence
 ## A role that cannot edit
 
 Returning the edits, as an open document does, would undo [connectors-4](bugs/connectors-4.md): a read-only link would discard them. They stay in the store, but the copy
-is not `saved`, and the editor displays their text.
+is no longer `saved`. The editor already displayed their text.

@@ -8,4 +8,4 @@ A model tester found it in release 0.3.0. An offline deletion of `not` became a 
 
 **Test.** "keeps a record for an editor's token" in `web/client/test/unit/persistence.test.ts`.
 
-**Cost.** The edits of a user who never edits again stay in that browser. Until 0.5.0 they were [not displayed](../sdk-resubmission.md#a-role-that-cannot-edit).
+**Cost.** The edits of a user who never edits again stay in that browser, unseen.

@@ -166,7 +166,7 @@ export interface DocumentEvents {
   storageError: LatticeError;
   /** The edit store works again. */
   storageRestored: undefined;
-  /** `isRecovering` or the result of `getRecoveredTexts` or `getDeferredTexts` has changed. */
+  /** `isRecovering` or the result of `getRecoveredTexts` has changed. */
   recovery: undefined;
 }
 
@@ -186,7 +186,7 @@ export interface LatticeDocument {
   readonly connectionError: LatticeError | null;
   /** When the last accepted token expires, on the clock of `Date.now()`, whether or not that clock is right. */
   readonly tokenExpiresAtMillis: number;
-  /** Whether edits that a closed tab left in the edit store are waiting to be saved. */
+  /** Whether edits that a closed tab left in the edit store are waiting to be saved, possibly for a role that can edit. */
   readonly isRecovering: boolean;
   readonly user: string;
   readonly role: Role;
@@ -234,7 +234,7 @@ export interface LatticeDocument {
    */
   setDisplayedSeq(seq: number): void;
   /**
-   * Resolves when all edits made so far are saved, including those of closed tabs. Rejects if one is refused or deferred, or if the
+   * Resolves when all edits made so far are saved, including those of closed tabs. Rejects if one is refused or waits for another role, or if the
    * document stops first. An earlier refusal of a closed tab's edits rejects the next call, unless it was dismissed.
    */
   waitUntilSaved(): Promise<void>;
@@ -242,8 +242,6 @@ export interface LatticeDocument {
   getPendingEdits(): Delta[];
   /** Returns the inserted text of each closed tab whose unsaved edits this copy has saved. */
   getRecoveredTexts(): string[];
-  /** Returns the inserted text of each closed tab whose edits stay in the edit store, because the token's role cannot edit. */
-  getDeferredTexts(): string[];
   /** Returns the rejections that have not been dismissed, including those from before a reload. */
   getRejections(): readonly Rejection[];
   dismissRejections(): void;

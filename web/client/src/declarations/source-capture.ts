@@ -9,7 +9,7 @@ const FORMAT_VERSION = "1";
 /** Neither a document ID nor a client ID contains these. */
 const FIELD_SEPARATOR = "/";
 const NUMBER_SEPARATOR = ",";
-const CLIENT_ID = /^[\w-]{1,64}$/;
+const CLIENT_ID = /^[\w.-]{1,64}$/;
 const ADDRESS = /^\d{1,15},\d{1,15},\d{1,9},\d{1,9}$/;
 
 export interface CaptureContext {

@@ -141,7 +141,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   get isRecovering(): boolean {
-    return this.#recovery !== null && (this.#recovery.isActive || this.#recovery.deferredRecords.length > 0);
+    return this.#recovery !== null && (this.#recovery.isActive || this.#recovery.hasDeferredEdits);
   }
 
   /** Connects, and resolves when the content has arrived. Closes the document if that fails. */
@@ -228,10 +228,6 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   getRecoveredTexts(): string[] {
     return this.#recovery?.savedEdits.map((edits) => getInsertedText(edits.map((edit) => edit.toDelta()))) ?? [];
-  }
-
-  getDeferredTexts(): string[] {
-    return this.#recovery?.deferredRecords.map(({ edits }) => getInsertedText(edits.map((ops) => ({ ops })))) ?? [];
   }
 
   getRejections(): readonly Api.Rejection[] {

@@ -36,8 +36,8 @@ export interface RecoveryListener extends RecordSessionListener {
 export class Recovery {
   /** For each record, the edits that were not in the log before this recovery. */
   readonly savedEdits: (readonly Edit[])[] = [];
-  /** The records with edits that stay in the store, because the token's role cannot edit. */
-  deferredRecords: readonly StoredEdits[] = [];
+  /** Whether some edits stay in the store, because the token's role cannot edit. */
+  hasDeferredEdits = false;
   /** Whether the store has answered, failed or timed out. */
   hasScanned = false;
   readonly #platform: Platform;
@@ -78,7 +78,7 @@ export class Recovery {
     return this.#completions.size > 0;
   }
 
-  /** Resolves when the records found so far are saved, rejected or deferred, with the first error of the others than saved ones. */
+  /** Resolves when the records found so far are saved, rejected or deferred, with the first error, or null. */
   async waitUntilSettled(): Promise<LatticeError | null> {
     await this.#firstScan.promise;
     const errors = [this.#unreportedError, ...(await Promise.all(this.#completions))];
@@ -90,7 +90,7 @@ export class Recovery {
     const error = await this.waitUntilSettled();
     this.dismissError();
     if (error !== null) throw error;
-    if (this.deferredRecords.length > 0) throw new LatticeError("forbidden", DEFERRAL_MESSAGE);
+    if (this.hasDeferredEdits) throw new LatticeError("forbidden", DEFERRAL_MESSAGE);
   }
 
   dismissError(): void {
@@ -115,7 +115,7 @@ export class Recovery {
   }
 
   async #scanStore(): Promise<void> {
-    const listStates = () => [this.hasScanned, this.#completions.size, this.deferredRecords.length].join();
+    const listStates = () => [this.hasScanned, this.#completions.size, this.hasDeferredEdits].join();
     const finishScan = (previousStates = listStates()) => {
       this.hasScanned = true;
       this.#firstScan.resolve();
@@ -127,7 +127,7 @@ export class Recovery {
       finishScan,
     );
     const previousStates = listStates();
-    if (outcome !== null) this.deferredRecords = [];
+    if (outcome !== null) this.hasDeferredEdits = false;
     for (const record of outcome?.result ?? []) void this.#recoverRecord(record);
     finishScan(previousStates);
     if (!this.#isClosed) this.#scanTimer.setDelay(SCAN_INTERVAL_MILLIS);
@@ -208,7 +208,7 @@ export class Recovery {
   }
 
   #deferRecord(record: StoredEdits): void {
-    if (record.edits.some((ops) => ops.length > 0)) this.deferredRecords = [...this.deferredRecords, record];
+    this.hasDeferredEdits ||= record.edits.some((ops) => ops.length > 0);
   }
 }
 

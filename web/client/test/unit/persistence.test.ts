@@ -336,7 +336,7 @@ it.for([0, 1])(
     const viewer = await cluster.openDocument({ store: store.openTab(), token });
     await advanceTime(3000);
     expect([cluster.log.getText(), viewer.error, viewer.getRejections()]).toEqual(["\n", null, []]);
-    expect([viewer.status, viewer.getDeferredTexts()]).toEqual(["saving", ["A"]]);
+    expect([viewer.status, viewer.isRecovering]).toEqual(["saving", true]);
     await expect(viewer.waitUntilSaved()).rejects.toMatchObject({ code: "forbidden" });
     viewer.close();
     await openTab(cluster, store);

@@ -55,31 +55,14 @@ export function reportUnsavedEdits(context: EditorContext): void {
       message: excerpt === "" ? "" : `They added: “${excerpt}”`,
     });
   };
-  let reportedDeferredText: string | null = null;
-  const showDeferredText = () => {
-    const texts = liveDocument.getDeferredTexts();
-    if (texts.length === 0) {
-      // Each attempt to save these changes takes them out of the list.
-      if (!liveDocument.isRecovering) notices.hide("deferred");
-    } else if (texts.join("\n") !== reportedDeferredText) {
-      reportedDeferredText = texts.join("\n");
-      notices.show("deferred", {
-        title: "A closed window has left changes that may not be saved.",
-        message: "This browser keeps them, and saves them when you open the document with a link that lets you edit.",
-        unsavedText: reportedDeferredText,
-      });
-    }
-  };
   liveDocument.on("rejected", showRejections);
   liveDocument.on("error", showError);
   liveDocument.on("storageError", showStorageError);
   liveDocument.on("storageRestored", () => notices.hide("storage"));
   liveDocument.on("recovery", showRecoveredText);
-  liveDocument.on("recovery", showDeferredText);
   showRejections();
   showError();
   showStorageError();
   showRecoveredText();
-  showDeferredText();
   reportReadOnlyState(context);
 }

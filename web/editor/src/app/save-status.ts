@@ -22,7 +22,7 @@ export function createSaveStatus({ liveDocument, binding }: EditorContext): HTML
     const { status, role, frozenSeq } = liveDocument;
     if (status === "offline" && (liveDocument.isRecovering || liveDocument.getPendingEdits().length > 0))
       return "unsaved";
-    if (status === "saving" && liveDocument.getDeferredTexts().length > 0) return "deferred";
+    if (status === "saving" && isReadOnlyRole(role) && liveDocument.isRecovering) return "deferred";
     if (status === "saved" && frozenSeq !== null) return "frozen";
     return status === "saved" && isReadOnlyRole(role) ? "readOnly" : status;
   };

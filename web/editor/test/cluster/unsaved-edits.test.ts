@@ -134,5 +134,7 @@ test("a viewer's link displays the user's stored text, and a later editor's link
 
   expect(await viewer.page.getByLabel("Unsaved text").inputValue()).toBe("Pay 500");
   expect(await viewer.page.getByRole("alert").textContent()).toContain("may not have been saved");
+  await viewer.waitForStatus("Read-only, changes not saved");
   await scenario.expectConvergence(await scenario.openWindow({ profile }), "Pay 500\n");
+  await viewer.waitForStatus("Read-only");
 });

@@ -2,7 +2,7 @@ import { expect, it, vi } from "vitest";
 import { TEST_SEED } from "../../../../test-support/seed.js";
 import { Delta } from "../../../src/delta/delta.js";
 import { isEditorRole, isReadOnlyRole } from "../../../src/roles.js";
-import type { LatticeDocument, Role } from "../../../src/types.js";
+import type { DocumentStatus, LatticeDocument, Role } from "../../../src/types.js";
 import { MemoryStore } from "../../support/memory-store.js";
 import { RandomEdits } from "../../support/random-edits.js";
 import { useSimulator } from "../../support/simulation/scenario.js";
@@ -13,7 +13,7 @@ const getSimulator = useSimulator();
 const SEED_COUNT = Number(process.env.LATTICE_SCHEDULE_COUNT ?? 40);
 const SEEDS = Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index);
 const ACTION_COUNT = 60;
-const SETTLE_MILLIS = 12_000;
+const SETTLE_MILLIS = 20_000;
 const ROLES: readonly Role[] = ["suggester", "suggester", "suggester", "editor", "editor", "commenter", "viewer"];
 const FIRST_LETTER = 0x4e00;
 const LETTERS = /[\u4e00-\u9fff]/g;
@@ -71,14 +71,32 @@ class Schedule {
     }
   }
 
-  /** Reloads every tab with a role that can edit, and waits. */
-  async finish(): Promise<void> {
+  /** Connects every tab with a role that can edit, and returns their statuses after a wait. */
+  async reconnectTabs(): Promise<DocumentStatus[]> {
+    this.#permitEdits();
+    const tabs = this.profiles.flatMap((profile) => profile.tabs);
+    for (const { document, link } of tabs) {
+      document.disconnect();
+      link.isCut = false;
+      document.reconnect();
+    }
+    await this.cluster.advanceTime(SETTLE_MILLIS);
+    return tabs.map(({ document }) => document.status);
+  }
+
+  /** Replaces each profile's tabs by one whose role can edit, and waits. */
+  async reloadTabs(): Promise<void> {
+    this.#permitEdits();
     for (const profile of this.profiles) {
-      if (isReadOnlyRole(profile.role)) profile.role = this.#random.drawItem(["suggester", "editor"]);
       for (const tab of [...profile.tabs]) await this.#closeTab(profile, tab);
       await this.#openTab(profile);
     }
     await this.cluster.advanceTime(SETTLE_MILLIS);
+  }
+
+  #permitEdits(): void {
+    for (const profile of this.profiles)
+      if (isReadOnlyRole(profile.role)) profile.role = this.#random.drawItem(["suggester", "editor"]);
   }
 
   async #openTab(profile: Profile): Promise<void> {
@@ -112,6 +130,7 @@ class Schedule {
       "disconnect disconnect disconnect cut reconnect reconnect reload reload open stall role".split(" "),
     );
     if (action === "disconnect") document.disconnect();
+    if (action === "cut" && random.drawInteger(8) === 0) this.cluster.killOwner();
     if (action === "cut") link.isCut = true;
     if (action === "stall") tab.store.writeMode = "stalled";
     if (action === "role" && profile.user !== "ann") profile.role = random.drawItem(ROLES);
@@ -172,7 +191,8 @@ it.for(SEEDS)("stores each typed letter once, or returns it, in the schedule %i"
   const schedule = new Schedule(cluster, seed);
 
   await schedule.runActions();
-  await schedule.finish();
+  const statuses = seed % 2 === 0 ? await schedule.reconnectTabs() : [];
+  await schedule.reloadTabs();
 
   const entries = await cluster.waitFor(cluster.readEntries());
   const log = entries.map(({ user, clientId, delta }, index) => [index + 1, user, clientId, JSON.stringify(delta.ops)]);
@@ -191,7 +211,7 @@ it.for(SEEDS)("stores each typed letter once, or returns it, in the schedule %i"
     if (loggedCount === 1) return isReturned && !isUncertain ? `${letter} is stored and returned` : [];
     return isReturned || isUncertain || schedule.optionalLetters.has(letter) ? [] : `${letter} is lost`;
   });
-  expect(faults, description).toEqual([]);
+  expect([faults, statuses.filter((status) => status !== "saved")], description).toEqual([[], []]);
   for (const [index, document] of documents.entries()) {
     const unsavedEdits = schedule.profiles[index]!.store.getStoredEdits().flatMap(({ edits }) => edits);
     expect([document.status, unsavedEdits, document.getContents()], description).toEqual(["saved", [], content]);

@@ -189,6 +189,25 @@ describe.for(["reconnect", "reload"] as const)("after a %s", (resumption) => {
   );
 });
 
+it("declares the source of a paste after a resubmission", async () => {
+  const { scenario, sam } = await prepareRefusal();
+  await sam.reconnect();
+  sam.document.disconnect();
+  sam.role = "editor";
+  await sam.reconnect();
+  sam.document.disconnect();
+  const clause = "The seller shall not pay.\n";
+  const start = CONTRACT.indexOf(clause);
+  const capture = sam.document.captureSource(start, start + clause.length);
+  void sam.document.submit(new Delta().retain(start).delete(clause.length));
+  void sam.document.submit(new Delta().insert(clause), { source: { capture } });
+  await scenario.runSteps("alice shall [not |]");
+
+  await sam.reconnect();
+
+  await scenario.expectMark("not");
+});
+
 it("does not repeat the resubmission of a tab that crashed before it wrote its record", async () => {
   const { scenario, sam } = await prepareRefusal();
   sam.suggest("[|No taxes. ]Signed");

@@ -107,7 +107,7 @@ public final class DocumentClient {
         copy.applyLocalEdit(edit);
         long seenSeq = seenVersions.recordEdit(
                 environment.loop().getNanoTime(), getSeq(), followsOwnTyping(edit.getBaseLength()));
-        long clientSeq = pendingEdits.add(new DeclaredEdit(edit, getSeq(), seenSeq));
+        long clientSeq = pendingEdits.add(new DeclaredEdit(edit, getSeq(), seenSeq), role.equals("suggester"));
         sender.recordKeystroke();
         presence.handleLocalChange(edit);
         sender.sendDueEdits();

@@ -1,8 +1,11 @@
 package dev.lattice.client;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.SuggestionMark;
+import dev.lattice.ot.SuggestionMark.Kind;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Original;
@@ -12,6 +15,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The unacknowledged edits of one client ID, oldest first. The sent ones are a prefix. */
 final class PendingEdits {
@@ -41,7 +45,7 @@ final class PendingEdits {
 
         DeclaredEdit declared;
 
-        /** Whether an entry may have transformed away what it declares. Nothing is composed into it then. */
+        /** Whether an entry may have transformed away what it declares, or the role forbids its composition. Nothing is composed into it then. */
         boolean isSealed;
 
         /** Below feature level 5, the encoded original of this edit and the earlier ones. */
@@ -133,7 +137,7 @@ final class PendingEdits {
      * server may already hold a sent one, and would drop the addition as a duplicate. A composed edit has the
      * flag of its first insert, so a continuation takes no insert that starts another run.
      */
-    long add(DeclaredEdit declared) {
+    long add(DeclaredEdit declared, boolean isSuggester) {
         Delta delta = declared.delta();
         boolean continuation = typingRun.recordEdit(delta);
         Edit last = edits.isEmpty() ? null : edits.get(edits.size() - 1);
@@ -141,7 +145,9 @@ final class PendingEdits {
             boolean hasInsert = last.delta.getInsertedLength() > 0;
             boolean startsRun = !continuation && delta.getInsertedLength() > 0;
             Delta composed = last.delta.compose(delta);
-            if (isWellWithinLimits(composed) && !(hasInsert && last.continuation && startsRun)) {
+            if (isSuggester && !canComposeSuggestions(last.delta, delta, composed)) {
+                last.isSealed = true;
+            } else if (isWellWithinLimits(composed) && !(hasInsert && last.continuation && startsRun)) {
                 last.continuation = hasInsert ? last.continuation : continuation;
                 last.delta = composed;
                 long seenSeq = Math.min(last.declared.seenSeq(), declared.seenSeq());
@@ -216,6 +222,24 @@ final class PendingEdits {
                 .toList();
         byte[] encoded = new Original(seq, edits.get(0).clientSeq, outlines).toBytes();
         return encoded.length > Limits.MAX_ORIGINALS_BYTES ? NO_BYTES : Originals.appendLineFormatRequest(encoded);
+    }
+
+    /** Returns false if the owner may refuse a suggester's {@code composed} edit, although it permits {@code first} and {@code second}. */
+    private static boolean canComposeSuggestions(Delta first, Delta second, Delta composed) {
+        // Together they may replace the newline that ended a cell, which counts as moving its text into a new one.
+        Predicate<Attributes> isCell = attributes -> attributes.hasValue("cell");
+        return !(hasDeletion(first) && hasInsert(second, isCell))
+                && !(hasDeletion(second) && hasInsert(first, isCell))
+                && !hasInsert(composed, attributes -> SuggestionMark.findMark(attributes, Kind.FORMAT) != null);
+    }
+
+    private static boolean hasDeletion(Delta delta) {
+        return delta.getLengthChange() < delta.getInsertedLength();
+    }
+
+    private static boolean hasInsert(Delta delta, Predicate<Attributes> isMatch) {
+        return delta.getComponents().stream()
+                .anyMatch(component -> component.isInsert() && isMatch.test(component.attributes()));
     }
 
     /** Leaves half of each limit, because transformation can split components. */

@@ -79,6 +79,37 @@ class ClientEditingTest {
     }
 
     @Test
+    void suggestedFormatsAreNotComposedIntoUnsentInserts() {
+        fixture.role = "suggester";
+        fixture.openDocument("\n").listener.onClose("Connection reset");
+        Delta insert =
+                Delta.builder().insert("x", Attributes.of("ins", "a:alice")).build();
+        Delta format = Delta.builder()
+                .retain(1, Attributes.of("bold", true).with("format:b", "alice\tbold\t\ttrue"))
+                .build();
+
+        for (long count = 1; count <= 100; count++) {
+            assertThat(List.of(fixture.submit(insert), fixture.submit(format))).containsExactly(count, count + 1);
+        }
+    }
+
+    @Test
+    void suggestedCellsAreNotComposedWithDeletions() {
+        fixture.role = "suggester";
+        fixture.openDocument("\n").listener.onClose("Connection reset");
+        Delta cell = Delta.builder()
+                .insert("\n", Attributes.of("ins", "a:alice").with("cell", "t/0/0"))
+                .build();
+
+        assertThat(List.of(
+                        fixture.submit(cell),
+                        fixture.submit(cell),
+                        fixture.submit(Delta.deleteAt(0, 1)),
+                        fixture.submit(cell)))
+                .containsExactly(1L, 1L, 2L, 3L);
+    }
+
+    @Test
     void rejectionOutlivesConnectionAndEditingContinuesUnderNewClientId() {
         FakeSocket first = fixture.openDocument("ab\n");
         fixture.submit(insertAt(0, "A"));
