@@ -38,6 +38,7 @@ export interface ResponseBody extends Thread {
   conflicts: { id: string; start: number; end: number }[];
   suggestions: { id: string; author: string; name: string; insertedText: string; deletedText: string }[];
   omissions: { code: string }[];
+  passages: { type: string; user: string; content: { ops: Run[] } }[];
   trackedCount: number;
   untrackedCount: number;
 }
