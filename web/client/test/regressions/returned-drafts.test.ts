@@ -300,7 +300,7 @@ testOpenBug("word-5: a changed clause number is a suggestion", async ({ api, isC
   return failures;
 });
 
-testOpenBug("word-10: a changed number in a footer is reported", async ({ api, isControl }) => {
+testFixedBug("word-10: a changed number in a footer is reported", async ({ api, isControl }) => {
   const createContract = (footer: string) =>
     createDocx([createParagraph("The price is stated below.")], {
       footers: { bottom: createParagraph(footer) },

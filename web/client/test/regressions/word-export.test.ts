@@ -281,7 +281,7 @@ testOpenBug("word-14: a redline tracks exactly the new cells", async ({ api, isC
   return failures;
 });
 
-testOpenBug("word-9: a row of an exact height prints text that was added to it", async ({ api, isControl }) => {
+testFixedBug("word-9: a row of an exact height prints text that was added to it", async ({ api, isControl }) => {
   const ADDED_TEXT =
     " dollars per month, plus all travel expenses at cost, and on any early exit a termination charge of 50000 dollars";
 

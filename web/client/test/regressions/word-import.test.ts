@@ -268,7 +268,7 @@ testFixedBug("word-16: a price list of 3,000 rows is imported", async ({ api, is
 });
 
 // In the control, each w:t has it too.
-testOpenBug("reports-2-1: an inherited xml:space keeps spaces", async ({ api, isControl }) => {
+testFixedBug("reports-2-1: an inherited xml:space keeps spaces", async ({ api, isControl }) => {
   const EXPECTED_TEXT = "The Seller delivers 2 500 litre tanks.";
   const paragraph = createParagraph(
     createRun("The Seller delivers 2 ") + createRun("500", "<w:b/>") + createRun(" litre tanks."),
@@ -330,7 +330,7 @@ testOpenBug("reports-2-2: a bound content control has its bound value", async ({
 });
 
 // In the control, a run contains it.
-testOpenBug("reports-2-3: a line break outside a run is kept", async ({ api, isControl }) => {
+testFixedBug("reports-2-3: a line break outside a run is kept", async ({ api, isControl }) => {
   const lineBreak = isControl ? "<w:r><w:br/></w:r>" : "<w:br/>";
   const file = createDocx([
     createParagraph(createRun("Notices go to Suite 12") + lineBreak + createRun("500 Example Street")),
@@ -340,7 +340,7 @@ testOpenBug("reports-2-3: a line break outside a run is kept", async ({ api, isC
 });
 
 // In the control, it has one.
-testOpenBug("reports-2-4: a second w:pPr applies", async ({ api, isControl }) => {
+testFixedBug("reports-2-4: a second w:pPr applies", async ({ api, isControl }) => {
   const style = '<w:pStyle w:val="Normal"/>';
   const properties = `${isControl ? "" : `<w:pPr>${style}</w:pPr>`}<w:pPr>${style}${createNumbering()}</w:pPr>`;
   const file = createDocx([
@@ -353,7 +353,7 @@ testOpenBug("reports-2-4: a second w:pPr applies", async ({ api, isControl }) =>
 });
 
 // In the control, it is "false".
-testOpenBug("reports-2-5: the value False disables a property", async ({ api, isControl }) => {
+testFixedBug("reports-2-5: the value False disables a property", async ({ api, isControl }) => {
   const offValue = isControl ? "false" : "False";
   const createFile = (propertyName: string) =>
     createDocx([
@@ -371,7 +371,7 @@ testOpenBug("reports-2-5: the value False disables a property", async ({ api, is
 });
 
 // In the control, the part exists.
-testOpenBug("reports-2-6: a file that lacks an unused part is imported", async ({ api, isControl }) => {
+testFixedBug("reports-2-6: a file that lacks an unused part is imported", async ({ api, isControl }) => {
   const EXPECTED_TEXT = "The lease ends on 31 May.";
   const file = modifyParts(createDocx([createParagraph(EXPECTED_TEXT)]), (entries) => {
     if (!isControl) delete entries["word/numbering.xml"];

@@ -43,8 +43,9 @@ class InvalidFileTest {
                 new TestFile("<p><r><fldChar @fldCharType='begin'/><t>Pay</t></r></p>").toBytes(),
                 ErrorCode.INVALID_DOCX,
                 "field has no end");
-        file.withPart("numbering", "").entries.remove("word/numbering.xml");
-        assertRefusal(file.toBytes(), ErrorCode.INVALID_DOCX, "numbering is missing");
+        TestFile clause = new TestFile("<p><pPr><numPr><numId @val='1'/></numPr></pPr></p>").withPart("numbering", "");
+        clause.entries.remove("word/numbering.xml");
+        assertRefusal(clause.toBytes(), ErrorCode.INVALID_DOCX, "numbering is missing");
     }
 
     @Test

@@ -158,7 +158,10 @@ final class BlockReader {
     }
 
     private void readParagraph(Element paragraph) {
-        Element direct = paragraph.getChild("pPr");
+        Element direct = paragraph.mergeProperties("pPr");
+        if (direct.getChild("pStyle").isPresent()) {
+            context.file().requirePart("styles");
+        }
         Element mark = direct.getChild("rPr");
         Style style =
                 context.styles().getParagraphStyle(direct.getChild("pStyle").getValue());
@@ -172,10 +175,13 @@ final class BlockReader {
         boolean isSectionBreak = direct.getChild("sectPr").isPresent()
                 && Stream.of("t", "delText", "sym", "tab", "drawing", "pict")
                         .noneMatch(name -> paragraph.children().stream()
-                                .anyMatch(child -> child != direct && child.hasDescendant(name)));
+                                .anyMatch(child -> !child.name().equals("pPr") && child.hasDescendant(name)));
         int numberId = isSectionBreak
                 ? 0
                 : properties.getProperty("numId").findInteger().orElse(0);
+        if (numberId != 0) {
+            context.file().requirePart("numbering");
+        }
         ListInstance list = context.numbering().findList(numberId).orElse(null);
         int level = list == null ? 0 : findLevel(list, style, direct, properties);
         ListLabel label = list == null ? null : createLabel(list, level, style, mark, markRevisions);

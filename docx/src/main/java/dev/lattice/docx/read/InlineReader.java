@@ -46,6 +46,9 @@ final class InlineReader {
     private void readInline(Element element, Tracking revisions) {
         switch (element.name()) {
             case "r" -> readRun(element, revisions);
+            // The standard requires a run around these, but some generators omit it.
+            case "t", "br", "cr", "tab", "sym", "noBreakHyphen" ->
+                readRun(Element.create("r", Map.of(), List.of(element)), revisions);
             case "bookmarkStart", "bookmarkEnd" -> inlines.add(readBookmark(element, context));
             case "commentRangeStart", "commentRangeEnd", "commentReference" ->
                 inlines.add(readCommentMarker(element, context));
@@ -67,7 +70,7 @@ final class InlineReader {
                         context.styles().resolveRun(paragraphStyle, revisions));
             }
             case "subDoc", "altChunk" -> context.omissions().addOmission(Omission.EMBEDDED_CONTENT);
-            case "pPr", "sdtPr", "sdtEndPr" -> {}
+            case "pPr", "rPr", "sdtPr", "sdtEndPr" -> {}
             default -> readInlines(element, Revisions.enterContainer(element, revisions, context.omissions()));
         }
     }
@@ -80,6 +83,7 @@ final class InlineReader {
     }
 
     static Inline readCommentMarker(Element element, ReadContext context) {
+        context.file().requirePart("comments");
         context.chargeNode(element.getAttribute("id").length());
         return new Inline.CommentMarker(
                 element.getAttribute("id"), element.name().equals("commentRangeStart"));
@@ -96,7 +100,10 @@ final class InlineReader {
     }
 
     private void readRun(Element run, Tracking outerRevisions) {
-        Element properties = run.getChild("rPr");
+        Element properties = run.mergeProperties("rPr");
+        if (properties.getChild("rStyle").isPresent()) {
+            context.file().requirePart("styles");
+        }
         Tracking revisions = Revisions.readMarks(properties, outerRevisions, context.omissions());
         RunStyle style = context.styles().resolveRun(paragraphStyle, revisions, properties);
         for (Element child : run.children()) {

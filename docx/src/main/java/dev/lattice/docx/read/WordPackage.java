@@ -17,11 +17,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import javax.xml.stream.XMLStreamException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -48,6 +51,7 @@ final class WordPackage {
     private final OPCPackage parts;
     private final PackagePart mainPart;
     private final Map<String, Optional<String>> imageUrls = new HashMap<>();
+    private final Set<String> requiredTypes = new HashSet<>();
     private long imageBytes;
     private @Nullable RuntimeException meterFailure;
 
@@ -122,6 +126,21 @@ final class WordPackage {
         }
     }
 
+    /** Refuses a file that names a part of {@code type} and lacks it. Only a reader that finds a use of that part calls it. */
+    void requirePart(String type) {
+        if (requiredTypes.add(type) && findPart(type).isEmpty() && hasRelationship(type)) {
+            throw DocxException.createDamaged("the part of type=" + type + " is missing");
+        }
+    }
+
+    private boolean hasRelationship(String type) {
+        try {
+            return findRelationship(mainPart.getRelationships(), type).isPresent();
+        } catch (InvalidFormatException exception) {
+            throw DocxException.createDamaged("the relationship of type=" + type + " is invalid");
+        }
+    }
+
     Optional<PackagePart> findPartById(String relationshipId) {
         try {
             PackageRelationship relationship = mainPart.getRelationship(relationshipId);
@@ -133,13 +152,15 @@ final class WordPackage {
 
     private Optional<PackagePart> findTarget(PackageRelationshipCollection relationships, String type)
             throws InvalidFormatException {
-        for (PackageRelationship relationship : relationships) {
-            if (relationship.getRelationshipType().endsWith("/relationships/" + type)) {
-                return Optional.of(resolveTarget(relationship)
-                        .orElseThrow(() -> DocxException.createDamaged("the part of type=" + type + " is missing")));
-            }
-        }
-        return Optional.empty();
+        Optional<PackageRelationship> relationship = findRelationship(relationships, type);
+        return relationship.isPresent() ? resolveTarget(relationship.get()) : Optional.empty();
+    }
+
+    private static Optional<PackageRelationship> findRelationship(
+            PackageRelationshipCollection relationships, String type) {
+        return StreamSupport.stream(relationships.spliterator(), false)
+                .filter(relationship -> relationship.getRelationshipType().endsWith("/relationships/" + type))
+                .findFirst();
     }
 
     private Optional<PackagePart> resolveTarget(PackageRelationship relationship) throws InvalidFormatException {

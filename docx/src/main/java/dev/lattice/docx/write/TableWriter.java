@@ -78,6 +78,13 @@ final class TableWriter {
                 .orElse(Element.ABSENT);
     }
 
+    /** A row of an exact height would clip text that the editor displays. */
+    private static Element allowGrowth(Element rowProperty) {
+        return rowProperty.getAttribute("hRule").equals("exact")
+                ? rowProperty.withAttribute("hRule", "atLeast")
+                : rowProperty;
+    }
+
     /** @param allowsGaps whether a row may start or end within the grid, as in the source */
     private void writeRow(List<Cell> cells, List<Integer> widths, boolean isResized, boolean allowsGaps) {
         int start = 0;
@@ -95,7 +102,10 @@ final class TableWriter {
         if (end < cells.size()) {
             xml.appendProperty("gridAfter", cells.size() - end);
         }
-        findEntry(cells.stream()).getChild("trPr").children().forEach(child -> ElementWriter.writeElement(xml, child));
+        findEntry(cells.stream())
+                .getChild("trPr")
+                .children()
+                .forEach(child -> ElementWriter.writeElement(xml, allowGrowth(child)));
         Element rowChange = revisions.findRowChange(cells);
         ElementWriter.writeElement(xml, rowChange);
         xml.appendMarkup("</w:trPr>");

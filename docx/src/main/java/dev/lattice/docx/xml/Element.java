@@ -3,7 +3,9 @@ package dev.lattice.docx.xml;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -105,6 +107,18 @@ public final class Element {
         return children.stream().filter(child -> child.name.equals(childName)).toList();
     }
 
+    /** Returns the child {@code childName}. If there are several, it has the properties of all, and the last of each name. */
+    public Element mergeProperties(String childName) {
+        List<Element> containers = getChildren(childName);
+        if (containers.size() < 2) {
+            return getChild(childName);
+        }
+        Map<String, Element> properties = new LinkedHashMap<>();
+        containers.forEach(
+                container -> container.children.forEach(property -> properties.put(property.name, property)));
+        return containers.get(0).withChildren(List.copyOf(properties.values()));
+    }
+
     public boolean hasDescendant(String descendantName) {
         return findDescendant(descendantName).isPresent();
     }
@@ -187,11 +201,14 @@ public final class Element {
 
     /** Returns the value of an on/off property, which is on if it has no value. */
     public boolean isOn() {
-        return isPresent() && !List.of("0", "false", "off", "none").contains(getValue());
+        return isPresent()
+                && !List.of("0", "false", "off", "none")
+                        .contains(getValue().strip().toLowerCase(Locale.ROOT));
     }
 
     public boolean isAttributeOn(String attributeName) {
-        return List.of("1", "true", "on").contains(getAttribute(attributeName));
+        return List.of("1", "true", "on")
+                .contains(getAttribute(attributeName).strip().toLowerCase(Locale.ROOT));
     }
 
     public static OptionalInt parseInteger(String text) {

@@ -65,7 +65,7 @@ public final class XmlReader {
         while (parser.hasNext()) {
             if (readEvent(parser) == XMLStreamConstants.START_ELEMENT) {
                 isCommentPart = parser.getLocalName().startsWith("comments");
-                root = readElement(parser, 1);
+                root = readElement(parser, 1, false);
             }
         }
         return root;
@@ -83,7 +83,7 @@ public final class XmlReader {
         return event;
     }
 
-    private Element readElement(XMLStreamReader parser, int depth) throws XMLStreamException {
+    private Element readElement(XMLStreamReader parser, int depth, boolean inheritsSpace) throws XMLStreamException {
         DocxException.requireAtMost("elementDepth", depth, DocxFormat.MAX_NESTING_DEPTH);
         chargeTree(ELEMENT_BYTES);
         chargeName(parser.getPrefix(), parser.getLocalName());
@@ -98,13 +98,20 @@ public final class XmlReader {
             default -> "other:" + parser.getLocalName();
         };
         Map<String, String> attributes = readAttributes(parser);
+        boolean preservesSpace = attributes
+                .getOrDefault("xml:space", inheritsSpace ? "preserve" : "")
+                .equals("preserve");
+        if (preservesSpace && TEXT_ELEMENTS.contains(name) && !attributes.containsKey("xml:space")) {
+            attributes = new HashMap<>(attributes);
+            attributes.put("xml:space", "preserve");
+        }
         List<Element> children = new ArrayList<>();
         StringBuilder text = TEXT_ELEMENTS.contains(name) ? new StringBuilder() : null;
         Consumer<Element> addChild = depth == 2 && name.equals("body") ? bodyVisitor : children::add;
         for (int event = readEvent(parser); event != XMLStreamConstants.END_ELEMENT; event = readEvent(parser)) {
             if (event == XMLStreamConstants.START_ELEMENT) {
                 long previousBytes = treeBytes;
-                Element child = shareProperties(readElement(parser, depth + 1), previousBytes);
+                Element child = shareProperties(readElement(parser, depth + 1, preservesSpace), previousBytes);
                 if (child.name().equals("other:AlternateContent")) {
                     selectAlternative(child).children().forEach(addChild);
                 } else {
