@@ -15,7 +15,7 @@ and an offline Backspace in a replaced number was still saved without a mark. A 
 | A dismissal | A pending edit, which may be empty. The store, the resends and the recovery then need no new case. At level 4 the SDK sends `DELETE` once that edit is saved | A second stored queue |
 | A run's `seenSeq` | That of its first key, for at most 10 s | Without a bound, a steady typist makes the owner replay minutes |
 | An editor's rebased edit | Its original, only if an undisplayed change touches it | Always: in a busy room nearly every key is rebased, and none could be composed |
-| A long queue | From 500 edits, no sources, and composition regardless | Refusing the 1,001st edit. Reads and transformations are linear in the queue, so it cannot simply grow |
+| A long queue | From 500 edits, composition regardless. It [keeps the sources](bugs/long-queue-omits-sources.md), which 0.5.0 omitted | Refusing the 1,001st edit. Reads and transformations are linear in the queue, so it cannot simply grow |
 
 ## Wrong guesses
 

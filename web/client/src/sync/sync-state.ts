@@ -1,10 +1,5 @@
-import {
-  createUnknownAddress,
-  listDeletedRanges,
-  locateRanges,
-  omitSharedDeletions,
-  type LocatedEdit,
-} from "../declarations/addresses.js";
+import { listDeletedRanges, locateRanges, omitSharedDeletions, type LocatedEdit } from "../declarations/addresses.js";
+import { areComposable, composeReferences, listSourceAddresses } from "../declarations/composed-references.js";
 import { declareEdit, hasReferences, touchesEdit } from "../declarations/declare-edit.js";
 import { addLostChanges, NO_LOST_CHANGES } from "../declarations/lost-changes.js";
 import { Edit } from "../delta/edit.js";
@@ -27,8 +22,8 @@ import { TypingRun } from "./typing-run.js";
 const MAX_PENDING_EDIT_COUNT = 1000;
 /** In a longer queue, an edit with `insertsFirst` is composed like any other, and may lose its flag. */
 const MAX_UNCOMPOSED_EDIT_COUNT = 200;
-/** In a longer queue, edits declare no sources and stay composable, so that no amount of offline work fills it. */
-const MAX_DECLARED_EDIT_COUNT = 500;
+/** In a longer queue, pastes and undos are composed too, with the lowest `seenSeq`, so that offline work does not fill it. */
+const MAX_SEPARATE_EDIT_COUNT = 500;
 const NO_ORIGINALS = new Uint8Array(0);
 const NO_ADDRESSES: readonly Address[] = [];
 
@@ -146,32 +141,31 @@ export class SyncState {
   locateEdit(edit: Edit, intent: EditIntent): LocatedEdit {
     if (edit.deletedLength === 0) return { edit, deletedAddresses: NO_ADDRESSES };
     const target = this.#findCompositionTarget(edit, intent);
-    const deletedAddresses = locateRanges(listDeletedRanges(edit), this.seq, this.pendingEdits).map((address) =>
-      address.clientSeq === target?.clientSeq ? createUnknownAddress(address.length) : address,
+    const deletedAddresses = locateRanges(listDeletedRanges(edit), this.seq, this.pendingEdits).flatMap((address) =>
+      address.clientSeq === target?.clientSeq
+        ? listSourceAddresses(target.declaration!.references?.sources ?? [], address)
+        : address,
     );
     return { edit, deletedAddresses };
   }
 
   /** Queues `edit`, or composes it into the last pending edit. */
   addLocalEdit(edit: Edit, intent: EditIntent): PendingEdit {
-    const { seenSeq, screen, isTyped, isUndo } = intent;
+    const { seenSeq, references, screen, isTyped, isUndo } = intent;
     const isContinuation = this.#isContinuation(edit, intent);
     // The owner cannot tell a paste from composed keys, whose typist adapts to others unless the edit has this flag.
     const isOffline = intent.isPaste ? true : intent.isOffline;
-    const isOpaque = this.#isQueueLong;
     let pendingEdit = this.#findCompositionTarget(edit, intent);
     this.typingRun.recordEdit(edit, isTyped);
     if (pendingEdit === undefined) {
-      const references = this.#selectReferences(intent);
       const declaration = declareEdit(screen?.edit ?? edit, screen?.seq ?? this.seq, seenSeq, {
         references,
-        isOpaque,
         isOffline,
         isUndo,
       });
       pendingEdit = this.appendPendingEdit(edit, isContinuation, declaration);
       pendingEdit.isTyped = isTyped;
-      pendingEdit.isSealed = screen !== undefined || declaration.references !== undefined;
+      pendingEdit.isSealed = screen !== undefined || !areComposable(references);
       if (references.markedRanges?.length) {
         const markedRanges = references.markedRanges.map(({ index, length }) => ({
           start: index,
@@ -182,10 +176,15 @@ export class SyncState {
     } else {
       const previous = pendingEdit.declaration!;
       if (pendingEdit.edit.insertedLength === 0) pendingEdit.isContinuation = isContinuation;
+      const parts = [
+        { edit: pendingEdit.edit, references: previous.references },
+        { edit, references },
+      ] as const;
       pendingEdit.edit = pendingEdit.edit.compose(edit);
       const lowestSeenSeq = Math.min(previous.seenSeq, seenSeq);
       const flags = {
-        isOpaque: isOpaque || previous.isOpaque,
+        references: composeReferences(parts, pendingEdit.edit),
+        isOpaque: previous.isOpaque,
         isOffline: previous.isOffline === true || isOffline,
         isUndo: previous.isUndo === true || isUndo,
       };
@@ -250,8 +249,7 @@ export class SyncState {
     const last = pendingEdits.at(-1);
     for (const pendingEdit of pendingEdits) {
       // The transformation may remove what the edit declares, so it must not be declared again.
-      if (pendingEdit === last && last.sendCount === 0 && !this.#isQueueLong)
-        last.isSealed ||= touchesEdit(edit, last.edit);
+      if (pendingEdit === last && last.sendCount === 0) last.isSealed ||= touchesEdit(edit, last.edit);
       if (edit.deletedLength > 0 || pendingEdit.lostChanges !== NO_LOST_CHANGES)
         pendingEdit.lostChanges = addLostChanges(pendingEdit.lostChanges, local, pendingEdit.edit);
       if (edit.deletedLength > 0) local.deletedAddresses = omitSharedDeletions(local, pendingEdit.edit);
@@ -272,11 +270,7 @@ export class SyncState {
   }
 
   get #isQueueLong(): boolean {
-    return this.pendingEdits.length >= MAX_DECLARED_EDIT_COUNT;
-  }
-
-  #selectReferences({ references }: EditIntent): References {
-    return this.#isQueueLong ? { ...references, sources: [] } : references;
+    return this.pendingEdits.length >= MAX_SEPARATE_EDIT_COUNT;
   }
 
   #isContinuation(edit: Edit, { isTyped, insertsFirst = false }: EditIntent): boolean {
@@ -287,12 +281,13 @@ export class SyncState {
   #findCompositionTarget(edit: Edit, intent: EditIntent): PendingEdit | undefined {
     const last = this.pendingEdits.at(-1);
     if (last?.sendCount !== 0 || last.isSealed || last.isCovered) return undefined;
-    if (intent.startsEntry || intent.screen || hasReferences(this.#selectReferences(intent))) return undefined;
+    if (intent.startsEntry || intent.screen || !areComposable(intent.references)) return undefined;
     const needsOwnFlag =
       intent.insertsFirst && !last.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
     // The old seenSeq of an undo would make the other edit collide with changes that its user has long seen.
     const needsOwnSeenSeq = !(intent.isTyped && last.isTyped) && intent.seenSeq !== last.declaration!.seenSeq;
-    if (needsOwnFlag || (needsOwnSeenSeq && !this.#isQueueLong)) return undefined;
+    const hasAnyReferences = last.declaration!.references !== undefined || hasReferences(intent.references);
+    if (needsOwnFlag || ((needsOwnSeenSeq || hasAnyReferences) && !this.#isQueueLong)) return undefined;
     if (intent.isSuggester && !canComposeSuggestions(last.edit, edit)) return undefined;
     return canCompose(last, edit, this.#isContinuation(edit, intent)) ? last : undefined;
   }
