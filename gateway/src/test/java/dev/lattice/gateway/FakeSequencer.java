@@ -34,9 +34,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The sequencer's side of the gateway links, for a cluster with one shard. */
+/** The sequencer's side of the gateway links, for a cluster whose shards all have one owner. */
 public final class FakeSequencer {
     int featureLevel = FeatureLevel.HIGHEST;
     ReadableVersions lastReadableVersions = ReadableVersions.NONE;
@@ -158,7 +159,10 @@ public final class FakeSequencer {
     }
 
     private void sendShardMap(Link link) {
-        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route), featureLevel, cell));
+        List<ShardRoute> routes = IntStream.range(0, store.shardCount)
+                .mapToObj(shard -> new ShardRoute(shard, route.epoch(), route.owner(), route.serving()))
+                .toList();
+        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, store.shardCount, nodes, routes, featureLevel, cell));
     }
 
     private void sendProbes() {
@@ -172,6 +176,8 @@ public final class FakeSequencer {
             return createFailure(ErrorCode.NOT_OWNER);
         } else if (request instanceof DocumentRequest.Keyed keyed) {
             return answerRequest(documentId, DocumentRequest.readFrom(new ByteReader(keyed.request())));
+        } else if (request instanceof DocumentRequest.Catalog catalog) {
+            return store.answerCatalogRequest.apply(catalog.request());
         } else if (request instanceof DocumentRequest.Create create) {
             if (log != null) {
                 return createFailure(ErrorCode.DOCUMENT_EXISTS);

@@ -4,6 +4,8 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.CatalogRequest;
+import dev.lattice.protocol.link.DocumentResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /** The committed logs that fake sequencers share. Edits are applied as sent, without transformation. */
 public final class FakeStore {
@@ -29,7 +32,21 @@ public final class FakeStore {
     }
 
     final Map<String, Log> logs = new HashMap<>();
+    final int shardCount;
+
+    Function<CatalogRequest, DocumentResponse> answerCatalogRequest = request -> {
+        throw new IllegalStateException("The test expects no request=" + request);
+    };
+
     private long lastGeneration;
+
+    public FakeStore() {
+        this(1);
+    }
+
+    FakeStore(int shardCount) {
+        this.shardCount = shardCount;
+    }
 
     /** Creates the document, or replaces it by one with another generation. */
     public void createDocument(String documentId, Delta content) {

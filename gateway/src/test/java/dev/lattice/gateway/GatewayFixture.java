@@ -37,7 +37,7 @@ final class GatewayFixture {
 
     final Simulation simulation;
     final SimulatedNetwork network;
-    final FakeStore store = new FakeStore();
+    final FakeStore store;
     final SimulatedProcess gatewayProcess;
     final SimulatedProcess firstProcess;
     final SimulatedProcess secondProcess;
@@ -71,6 +71,17 @@ final class GatewayFixture {
     }
 
     GatewayFixture(long seed, UserLimits limits, GatewayIdentity identity, int featureLevel, byte[] resumeSecret) {
+        this(seed, limits, identity, featureLevel, resumeSecret, new FakeStore());
+    }
+
+    GatewayFixture(
+            long seed,
+            UserLimits limits,
+            GatewayIdentity identity,
+            int featureLevel,
+            byte[] resumeSecret,
+            FakeStore store) {
+        this.store = store;
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation);
         firstProcess = new SimulatedProcess(simulation, "s1");

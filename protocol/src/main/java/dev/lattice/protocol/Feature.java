@@ -37,6 +37,8 @@ public enum Feature {
     COMPRESSED_VALUES(5),
     /** The attributes of schema version 2: list definitions, cross-references, tables, notes, images and Word styles. */
     SCHEMA_2(5),
+    /** The base of a feed cursor replaces an earlier one. An earlier release would not notice that, and miss changes. */
+    CURSOR_SLOTS(6),
     /** An import encrypts the texts that a template has of deletable parts. An earlier release would export without them. */
     ENCRYPTED_TEMPLATE_ENTRIES(6);
 

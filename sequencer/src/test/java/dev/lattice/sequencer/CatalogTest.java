@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.link.CatalogRequest;
 import dev.lattice.protocol.link.CatalogResponse;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -125,6 +126,22 @@ class CatalogTest {
                 .isEqualTo(ErrorCode.CURSOR_EXPIRED);
         position = FeedPosition.createInitial(0);
         assertThat(drainFeed()).containsExactly(createSummary("contract", 1));
+    }
+
+    @Test
+    void loadsTheLatestBaseOfAKeyBeforeAndAfterItIsApplied() {
+        var key = new RequestKey(1, 2);
+        for (byte value = 1; value <= 3; value++) {
+            gateway.call(
+                    "cursor:a", new DocumentRequest.Catalog(new CatalogRequest.SaveCursor(key, new byte[] {value})));
+        }
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var stored = (DocumentResponse.Catalog)
+                    gateway.call("cursor:a", new DocumentRequest.Catalog(new CatalogRequest.LoadCursor(key)));
+            assertThat(((CatalogResponse.Cursor) stored.response()).bytes()).containsExactly(3);
+            fixture.runForMillis(30_000);
+        }
     }
 
     @Test

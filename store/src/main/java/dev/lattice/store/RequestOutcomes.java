@@ -26,8 +26,9 @@ record RequestOutcomes(int shard) {
     }
 
     Optional<DocumentResponse> findResponse(KeyValueReader store, List<LogRecord> overlay, RequestKey requestKey) {
-        for (LogRecord record : overlay) {
-            Outcome outcome = extractOutcome(record);
+        // The base of a feed cursor replaces an earlier one, so the latest record counts.
+        for (int index = overlay.size() - 1; index >= 0; index--) {
+            Outcome outcome = extractOutcome(overlay.get(index));
             if (outcome != null && outcome.requestKey().equals(requestKey)) {
                 return Optional.of(outcome.response());
             }

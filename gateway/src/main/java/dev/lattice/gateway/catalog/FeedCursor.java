@@ -3,17 +3,15 @@ package dev.lattice.gateway.catalog;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
-import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
-import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.CatalogRequest;
 import dev.lattice.protocol.link.CatalogResponse;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.FeedPosition;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,14 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link FeedPosition} for each shard. Its text holds the positions that differ from a <em>base</em>, which is at first
- * the initial positions. Once that text would not fit in a request, all positions are stored in the cluster under their
- * digest, and become the base.
+ * the initial positions. Once that text would not fit in a request, all positions become a {@link StoredBase}. A
+ * cursor whose base has been replaced starts again, which repeats changes and misses none.
  */
 final class FeedCursor {
     private static final int VERSION = 1;
 
     /** The text is a third longer, and must fit in a request line of 4 KiB. */
     private static final int MAX_INLINE_BYTES = 1_500;
+
+    /** A position in a pass has a document ID. A base restarts any further passes, which only a forged cursor has in number. */
+    private static final int MAX_STORED_PASS_COUNT = 256;
 
     private static final int PASS_FLAG = 1;
     private static final int RECOVERY_FLAG = 2;
@@ -40,7 +41,7 @@ final class FeedCursor {
     private final List<FeedPosition> initialPositions;
     private final List<FeedPosition> positions;
     private List<FeedPosition> basePositions;
-    private @Nullable RequestKey baseKey;
+    private @Nullable StoredBase storedBase;
 
     private FeedCursor(OwnerRounds rounds, String prefix) {
         this.rounds = rounds;
@@ -59,17 +60,40 @@ final class FeedCursor {
             return CompletableFuture.completedFuture(cursor);
         }
         ByteReader reader = cursor.readHeader(text);
-        RequestKey key = cursor.baseKey;
-        CompletableFuture<Void> baseLoad = key == null
-                ? CompletableFuture.completedFuture(null)
-                : rounds.askOwner(createDocumentId(key), new CatalogRequest.LoadCursor(key))
-                        .thenAccept(stored -> {
-                            cursor.readDifferences(new ByteReader(((CatalogResponse.Cursor) stored).bytes()));
-                            cursor.basePositions = List.copyOf(cursor.positions);
-                        });
-        return baseLoad.thenApply(done -> {
+        if (cursor.storedBase == null) {
             cursor.readDifferences(reader);
-            return cursor;
+            return CompletableFuture.completedFuture(cursor);
+        }
+        return cursor.storedBase.loadBytes(rounds).thenCompose(base -> {
+            if (base.isEmpty()) {
+                return requireNoRecovery(rounds, prefix).thenApply(done -> new FeedCursor(rounds, prefix));
+            }
+            cursor.readDifferences(new ByteReader(base.get()));
+            cursor.basePositions = List.copyOf(cursor.positions);
+            cursor.readDifferences(reader);
+            return CompletableFuture.completedFuture(cursor);
+        });
+    }
+
+    /**
+     * Fails with {@code CURSOR_EXPIRED} if any shard has had a forced recovery, which the lost base may precede. Its consumer must then
+     * learn that documents can be gone. An owner checks that for each position but the initial one.
+     */
+    private static CompletableFuture<Void> requireNoRecovery(OwnerRounds rounds, String prefix) {
+        OwnerRounds.RequestFactory probe = (shards, maxCount) -> new CatalogRequest.ReadChanges(
+                prefix,
+                1,
+                shards.stream()
+                        .map(shard -> new FeedPosition(shard, 0, 1, "", 0))
+                        .toList());
+        return rounds.askOwners(1, probe).thenCompose(round -> {
+            boolean lacksShards = round.lacksShards();
+            for (DocumentResponse response : round.responses()) {
+                lacksShards |= ((CatalogResponse.Changes) OwnerRounds.requireSuccess(response)).lacksShards();
+            }
+            return lacksShards
+                    ? rounds.awaitOwners().thenCompose(done -> requireNoRecovery(rounds, prefix))
+                    : CompletableFuture.completedFuture(null);
         });
     }
 
@@ -85,28 +109,21 @@ final class FeedCursor {
     CompletableFuture<String> save() {
         byte[] differences = encodeDifferences(basePositions);
         if (differences.length <= MAX_INLINE_BYTES) {
-            return CompletableFuture.completedFuture(encodeText(baseKey, differences));
+            return CompletableFuture.completedFuture(encodeText(storedBase, differences));
         }
-        byte[] base = encodeDifferences(initialPositions);
-        RequestKey key =
-                RequestKey.readFrom(new ByteReader(Sha256.createDigest().digest(base)));
-        return rounds.askOwner(createDocumentId(key), new CatalogRequest.SaveCursor(key, base))
-                .thenApply(saved -> encodeText(key, new byte[0]));
+        positions.stream()
+                .filter(FeedPosition::isInPass)
+                .skip(MAX_STORED_PASS_COUNT)
+                .toList()
+                .forEach(pass ->
+                        setPosition(new FeedPosition(pass.shard(), pass.recoveryEpoch(), pass.startIndex(), "", 0)));
+        return StoredBase.saveBytes(rounds, storedBase, encodeDifferences(initialPositions))
+                .thenApply(base -> encodeText(base, new byte[0]));
     }
 
-    /** Selects the shard that stores the base. No document is created. */
-    private static String createDocumentId(RequestKey key) {
-        return "cursor:" + HexFormat.of().formatHex(key.toBytes());
-    }
-
-    private String encodeText(@Nullable RequestKey key, byte[] differences) {
-        var body = new ByteWriter()
-                .writeByte(VERSION)
-                .writeInt64(rounds.getClusterId())
-                .writeBoolean(key != null);
-        if (key != null) {
-            key.writeTo(body);
-        }
+    private String encodeText(@Nullable StoredBase base, byte[] differences) {
+        var body = new ByteWriter().writeByte(VERSION).writeInt64(rounds.getClusterId());
+        StoredBase.writeBase(body, base);
         byte[] bytes = body.writeRaw(differences).toByteArray();
         return Base64.getUrlEncoder()
                 .withoutPadding()
@@ -123,7 +140,7 @@ final class FeedCursor {
         return (int) checksum.getValue();
     }
 
-    /** Sets {@link #baseKey}, and returns a reader of the differences. */
+    /** Sets {@link #storedBase}, and returns a reader of the differences. */
     private ByteReader readHeader(String text) {
         try {
             var outer = new ByteReader(Base64.getUrlDecoder().decode(text));
@@ -138,7 +155,7 @@ final class FeedCursor {
                         ErrorCode.CURSOR_EXPIRED,
                         "The cursor comes from another cluster, as after a restore; start again without a cursor");
             }
-            baseKey = reader.readBoolean() ? RequestKey.readFrom(reader) : null;
+            storedBase = StoredBase.readBase(reader);
             return reader;
         } catch (IllegalArgumentException | MalformedDataException exception) {
             throw createMalformed();

@@ -2,6 +2,7 @@ package dev.lattice.gateway.catalog;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.link.CatalogRequest;
 import dev.lattice.protocol.link.CatalogResponse;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -47,6 +48,14 @@ final class OwnerRounds {
 
     int getShardCount() {
         return catalog.requests().getShardCount();
+    }
+
+    String getUser() {
+        return job.getUser();
+    }
+
+    boolean isEnabled(Feature feature) {
+        return catalog.network().getClusterLevel().isEnabled(feature);
     }
 
     long getClusterId() {
