@@ -160,7 +160,8 @@ public final class FakeSequencer {
 
     private void sendShardMap(Link link) {
         List<ShardRoute> routes = IntStream.range(0, store.shardCount)
-                .mapToObj(shard -> new ShardRoute(shard, route.epoch(), route.owner(), route.serving()))
+                .mapToObj(shard -> new ShardRoute(
+                        shard, route.epoch(), route.owner(), route.serving() && !store.unservedShards.contains(shard)))
                 .toList();
         link.send(new OwnerMessage.ShardMap(nodeId, clusterId, store.shardCount, nodes, routes, featureLevel, cell));
     }
@@ -177,7 +178,7 @@ public final class FakeSequencer {
         } else if (request instanceof DocumentRequest.Keyed keyed) {
             return answerRequest(documentId, DocumentRequest.readFrom(new ByteReader(keyed.request())));
         } else if (request instanceof DocumentRequest.Catalog catalog) {
-            return store.answerCatalogRequest.apply(catalog.request());
+            return store.answerCatalogRequest.apply(documentId, catalog.request());
         } else if (request instanceof DocumentRequest.Create create) {
             if (log != null) {
                 return createFailure(ErrorCode.DOCUMENT_EXISTS);

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** The committed logs that fake sequencers share. Edits are applied as sent, without transformation. */
 public final class FakeStore {
@@ -33,8 +33,10 @@ public final class FakeStore {
 
     final Map<String, Log> logs = new HashMap<>();
     final int shardCount;
+    final Set<Integer> unservedShards = new HashSet<>();
 
-    Function<CatalogRequest, DocumentResponse> answerCatalogRequest = request -> {
+    /** Takes the document ID that has selected the shard. */
+    BiFunction<String, CatalogRequest, DocumentResponse> answerCatalogRequest = (documentId, request) -> {
         throw new IllegalStateException("The test expects no request=" + request);
     };
 

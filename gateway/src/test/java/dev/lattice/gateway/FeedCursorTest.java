@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The stored bases of feed cursors, on a cluster in which every page that has changes needs a new one. */
@@ -29,7 +30,7 @@ class FeedCursorTest {
     /** Each shard has one document, whose {@code seq} is also the log index of its latest change. */
     private static final class Cluster {
         final GatewayFixture fixture;
-        final Map<RequestKey, byte[]> basesByKey = new HashMap<>();
+        final Map<RequestKey, Map<String, byte[]>> basesByKey = new HashMap<>();
         long seq = 1;
         long recoveryEpoch;
 
@@ -48,26 +49,34 @@ class FeedCursorTest {
             return page.join();
         }
 
+        void announceShards(long epoch) {
+            fixture.first.announceOwner(epoch, "s1");
+            fixture.second.announceOwner(epoch, "s1");
+            fixture.runMillis(50);
+        }
+
         /** Changes every document {@code count} times, and reads a page after each. */
         String followChanges(String user, String firstCursor, int count) {
             String cursor = firstCursor;
             for (int index = 0; index < count; index++) {
                 seq++;
                 ChangePage page = readPage(user, cursor);
-                assertThat(page.changes()).hasSize(SHARD_COUNT);
+                assertThat(page.changes()).hasSize(SHARD_COUNT - fixture.store.unservedShards.size());
                 cursor = page.cursor();
             }
             return cursor;
         }
 
-        private DocumentResponse answerRequest(CatalogRequest request) {
+        private DocumentResponse answerRequest(String documentId, CatalogRequest request) {
             if (request instanceof CatalogRequest.SaveCursor save) {
-                basesByKey.put(save.key(), save.bytes());
+                basesByKey.computeIfAbsent(save.key(), key -> new HashMap<>()).put(documentId, save.bytes());
                 return new DocumentResponse.Catalog(new CatalogResponse.Cursor(new byte[0]));
             }
             if (request instanceof CatalogRequest.LoadCursor load) {
-                return new DocumentResponse.Catalog(
-                        new CatalogResponse.Cursor(basesByKey.getOrDefault(load.key(), new byte[0])));
+                byte[] base = basesByKey.getOrDefault(load.key(), Map.of()).get(documentId);
+                return base == null
+                        ? new DocumentResponse.Failure(ErrorCode.CURSOR_EXPIRED, "The cursor has expired", 0)
+                        : new DocumentResponse.Catalog(new CatalogResponse.Cursor(base));
             }
             List<CatalogResponse.ShardChanges> changes = new ArrayList<>();
             for (FeedPosition position : ((CatalogRequest.ReadChanges) request).positions()) {
@@ -131,6 +140,25 @@ class FeedCursorTest {
         cluster.recoveryEpoch = 3;
 
         assertThatThrownBy(() -> cluster.readPage("backend", oldCursor)).hasMessageContaining("expired");
+    }
+
+    @Test
+    void continuesWhileAThirdOfTheShardsLackAnOwner() {
+        var cluster = new Cluster(6);
+        List<String> cursors = IntStream.range(0, 12)
+                .mapToObj(index -> cluster.followChanges("backend-" + index, "", 1))
+                .toList();
+        IntStream.range(0, SHARD_COUNT / 3).forEach(cluster.fixture.store.unservedShards::add);
+        cluster.announceShards(2);
+
+        List<String> laterCursors = IntStream.range(0, 12)
+                .mapToObj(index -> cluster.followChanges("backend-" + index, cursors.get(index), 10))
+                .toList();
+        cluster.fixture.store.unservedShards.clear();
+        cluster.announceShards(3);
+
+        assertThat(cluster.readPage("backend-11", laterCursors.get(11)).changes())
+                .hasSize(SHARD_COUNT / 3);
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.lattice.ot;
 import dev.lattice.ot.InvalidDeltaException.Reason;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
-import java.util.function.UnaryOperator;
 
 /**
  * The content of a document, as a rope: each component of an edit costs O(log n) plus the length that it inserts or
@@ -12,10 +11,6 @@ import java.util.function.UnaryOperator;
  * <p>An instance belongs to one thread. {@link #createSnapshot} returns an independent instance for another thread.
  */
 public final class Document implements ContentReader {
-    /** A retain, an insert and a delete. Their leaves are not charged. */
-    private static final int MAX_KEYSTROKE_COMPONENT_COUNT = 3;
-
-    private static final int COPIED_RUNS_PER_COST = 2;
     private static final int FORMATTED_LENGTH_PER_COST = 4;
 
     private RopeNode root;
@@ -58,7 +53,7 @@ public final class Document implements ContentReader {
             long newLength = (long) root.length + edit.getLengthChange();
             Schema.requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", newLength, Schema.MAX_DOCUMENT_LENGTH);
         }
-        RopeNode newRoot = computeNewRoot(edit, true, meter);
+        RopeNode newRoot = new RopeEditor(root, edit, true, meter).applyEdit();
         if (newRoot.formatBytes > root.formatBytes) {
             Schema.requireAtMost(
                     Reason.DOCUMENT_TOO_LARGE, "formatBytes", newRoot.formatBytes, Schema.MAX_FORMAT_BYTES);
@@ -73,7 +68,7 @@ public final class Document implements ContentReader {
      */
     public void applyAccepted(Delta edit) {
         Schema.validateBounds(edit, root.length);
-        root = computeNewRoot(edit, false, Meter.UNLIMITED);
+        root = new RopeEditor(root, edit, false, Meter.UNLIMITED).applyEdit();
     }
 
     /** Returns the delta that undoes {@code edit}. Call it before applying {@code edit}. */
@@ -213,52 +208,5 @@ public final class Document implements ContentReader {
                 throw InvalidDeltaException.createInvalidDelta("The edit splits a surrogate pair at index=" + index);
             }
         }
-    }
-
-    private RopeNode computeNewRoot(Delta edit, boolean isNewEdit, Meter meter) {
-        RopeNode result = root;
-        RunFormatter formatter = null;
-        int index = 0;
-        int componentIndex = 0;
-        int componentCount = edit.getComponentCount();
-        while (componentIndex < componentCount) {
-            Component component = edit.getComponent(componentIndex++);
-            if (componentCount > MAX_KEYSTROKE_COMPONENT_COUNT && !component.isPlainRetain()) {
-                long leafRunCount = result.sumLeafFormatBytes(index, index + 1) / Schema.FORMAT_BYTES_PER_RUN;
-                meter.addCost(Math.min(leafRunCount, RopeLeaf.MAX_LENGTH) / COPIED_RUNS_PER_COST);
-            }
-            if (component.isDelete()) {
-                result = result.replaceRange(index, index + component.length(), RopeLeaf.EMPTY);
-            } else if (component.isInsert()) {
-                int firstInsertIndex = componentIndex - 1;
-                while (componentIndex < componentCount
-                        && edit.getComponent(componentIndex).isInsert()) {
-                    componentIndex++;
-                }
-                RopeNode inserted = RopeBuilder.buildRope(edit, firstInsertIndex, componentIndex);
-                result = result.replaceRange(index, index, inserted);
-                index += inserted.length;
-            } else {
-                if (!component.isPlainRetain()) {
-                    if (formatter == null) {
-                        formatter = new RunFormatter(isNewEdit ? root.formatBytes : Long.MAX_VALUE, meter);
-                    }
-                    result = result.formatRange(
-                            index, index + component.length(), createChange(formatter, component, isNewEdit));
-                }
-                index += component.length();
-            }
-        }
-        return result;
-    }
-
-    private static UnaryOperator<Attributes> createChange(RunFormatter formatter, Component retain, boolean isNewEdit) {
-        return attributes -> {
-            Attributes result = formatter.applyChange(attributes, retain.attributes());
-            if (isNewEdit) {
-                Schema.validateAttributeCount(result);
-            }
-            return result;
-        };
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.ot.InvalidDeltaException.Reason;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,61 @@ class DocumentTest {
             assertThat(document.getChecksum()).isEqualTo(computeChecksum(expected));
             assertThat(document.getFormatBytes()).isEqualTo(expected.getFormatBytes());
             assertBalanced(document);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 2000, 20_000})
+    void appliesManyNearbyChangesAsItDoesEachAlone(int maxLength) {
+        for (int seed = 0; seed < 20; seed++) {
+            var random = new RandomDeltas(seed);
+            Document expected = random.createDocument(maxLength);
+            var packed = new DocumentBuilder();
+            expected.visitUtf8Runs(packed);
+            Document actual = seed % 2 == 0 ? packed.build() : expected.createSnapshot();
+            Delta edit = Delta.EMPTY;
+            for (int step = 0; step < 300; step++) {
+                Delta change = random.createEdit(expected, step % 100 == 0 ? 600 : 4);
+                expected.apply(change);
+                edit = edit.compose(change);
+            }
+
+            actual.applyAccepted(edit);
+
+            assertThat(actual.toDelta()).as("seed=%d", seed).isEqualTo(expected.toDelta());
+            assertThat(actual.getChecksum()).isEqualTo(expected.getChecksum());
+            assertThat(actual.getFormatBytes()).isEqualTo(expected.getFormatBytes());
+            assertBalanced(actual);
+        }
+    }
+
+    @Test
+    void chargesNearbyChangesForTheirOwnRunsAndNotForTheirLeaves() {
+        int changeCount = 20_000;
+        Document document = Document.fromText("ab".repeat(changeCount) + "\n");
+        for (String key : List.of("bold", "italic")) {
+            DeltaBuilder edit = Delta.builder();
+            for (int index = 0; index < changeCount; index++) {
+                edit.retain(1).retain(1, Attributes.of(key, true));
+            }
+            long[] cost = {0};
+
+            document.apply(edit.build(), addedCost -> cost[0] += addedCost);
+
+            assertThat(cost[0]).isLessThan(30L * changeCount);
+        }
+    }
+
+    @Test
+    void findsTheNextNewlineInPackedAndEditedLeaves() {
+        String text = "é😀x".repeat(3000) + "\n\n" + "y".repeat(9000) + "\n" + "z".repeat(10) + "\n";
+        var packed = new DocumentBuilder();
+        Document.fromText(text).visitUtf8Runs(packed);
+
+        for (Document document : List.of(Document.fromText(text), packed.build())) {
+            for (int index = 0; index < text.length(); index++) {
+                assertThat(document.findNewline(index)).isEqualTo(text.indexOf('\n', index));
+            }
         }
     }
 

@@ -50,6 +50,10 @@ final class OwnerRounds {
         return catalog.requests().getShardCount();
     }
 
+    boolean isServed(String documentId) {
+        return catalog.requests().isServed(documentId);
+    }
+
     String getUser() {
         return job.getUser();
     }

@@ -30,7 +30,7 @@ final class SuggestionListBody {
 
     private final ResponseBuffer output;
     private final long maxHeapBytes;
-    private final Map<String, byte[]> encodingsByText = new IdentityHashMap<>();
+    private final IdentityHashMap<String, byte[]> encodingsByText = new IdentityHashMap<>();
 
     private SuggestionListBody(ResponseBuffer output) {
         this.output = output;

@@ -156,6 +156,12 @@ public final class RequestClient {
         return List.copyOf(shardsByOwner.values());
     }
 
+    /** Returns whether the shard of {@code documentId} has a responsive owner. */
+    public boolean isServed(String documentId) {
+        SequencerLink owner = router.getServingLink(router.getShard(documentId));
+        return owner != null && owner.isResponsive();
+    }
+
     private int getHomeShard(Call call) {
         return call.hasFixedShard ? call.shard : router.getShard(call.documentId);
     }

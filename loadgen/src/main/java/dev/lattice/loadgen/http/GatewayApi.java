@@ -36,6 +36,13 @@ public final class GatewayApi implements DocumentReader {
     private static final Duration BUSY_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+    /**
+     * A body extends the timeouts by its time at this rate. A retry repeats all of its work, so on a busy machine a large creation would
+     * otherwise never finish.
+     */
+    private static final int MIN_BODY_BYTES_PER_SECOND = 400_000;
+
     private static final int EDITS_PER_PAGE = 1000;
     private static final int MAX_BACKOFF_EXPONENT = 3;
 
@@ -81,6 +88,11 @@ public final class GatewayApi implements DocumentReader {
     public boolean createDocument(String documentId, Delta content) {
         JsonNode body = BenchJson.MAPPER.createObjectNode().set("content", DeltaJson.toJson(content));
         return putDocument(documentId, BodyPublishers.ofString(body.toString()));
+    }
+
+    /** Returns false if the ID already exists, as it does for a retry after a lost response. */
+    public boolean createDocument(String documentId, String body) {
+        return putDocument(documentId, BodyPublishers.ofString(body));
     }
 
     private boolean putDocument(String documentId, BodyPublisher body) {
@@ -146,7 +158,8 @@ public final class GatewayApi implements DocumentReader {
 
     /** Retries on other gateways while the outcome is unknown or the cluster is busy; every request is idempotent. */
     private HttpResponse<byte[]> sendRequest(String method, String path, BodyPublisher body, Duration timeout) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Duration bodyTime = Duration.ofSeconds(body.contentLength() / MIN_BODY_BYTES_PER_SECOND);
+        long deadlineNanos = System.nanoTime() + timeout.plus(bodyTime).toNanos();
         long busyDeadlineNanos = System.nanoTime() + BUSY_TIMEOUT.toNanos();
         try {
             for (int failureCount = 0; ; failureCount++) {
@@ -155,13 +168,16 @@ public final class GatewayApi implements DocumentReader {
                         .method(method, body)
                         .header("Authorization", authorization)
                         .header("Content-Type", "application/json")
-                        .timeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT)))
+                        .timeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT))
+                                .plus(bodyTime))
                         .build();
                 try {
                     HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
                     if (response.statusCode() >= 500 || response.statusCode() == 429) {
                         if (method.equals("PUT") && isBusy(response)) {
-                            deadlineNanos = Math.min(busyDeadlineNanos, System.nanoTime() + timeout.toNanos());
+                            deadlineNanos = Math.min(
+                                    busyDeadlineNanos,
+                                    System.nanoTime() + timeout.plus(bodyTime).toNanos());
                         }
                         throw describeFailure(response);
                     }

@@ -67,13 +67,13 @@ final class HeavyWorkloads {
     void createDocuments() throws InterruptedException {
         String body = "{\"text\":\"" + (WIDE_TEXT + "\\n").repeat(Schema.MAX_DOCUMENT_LENGTH / 100_000 - 1) + "\"}";
         for (int index = 0; index < LARGE_DOCUMENT_COUNT; index++) {
-            api.sendChange("PUT", getLargeId(index), body);
+            api.createDocument(getLargeId(index), body);
             api.sendChange("POST", getLargeId(index) + "/edits", formatEdit("{\"insert\":\"x\"}"));
             api.sendChange("POST", getLargeId(index) + "/freeze", "{\"seq\":2}");
         }
         api.createDocument(prefix + "-small", 1_000);
-        api.sendChange("PUT", prefix + "-edited", "{\"text\":\"" + "x".repeat(Schema.MAX_EDIT_INSERTED_LENGTH) + "\"}");
-        api.sendChange("PUT", prefix + "-rebased", "{\"text\":\"" + "x".repeat(REBASED_LENGTH) + "\"}");
+        api.createDocument(prefix + "-edited", "{\"text\":\"" + "x".repeat(Schema.MAX_EDIT_INSERTED_LENGTH) + "\"}");
+        api.createDocument(prefix + "-rebased", "{\"text\":\"" + "x".repeat(REBASED_LENGTH) + "\"}");
         String ops = "{\"insert\":\"a\"},{\"retain\":" + (REBASED_LENGTH - 1) + "},{\"insert\":\"b\"}";
         ParallelLoop.forEachIndex(
                 REBASED_ENTRY_COUNT,

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -191,8 +192,12 @@ public final class Layout {
 
     /** Returns whether {@code mark} only makes its text the target of a suggested cross-reference. */
     public static boolean changesOnlyBookmarks(SuggestionMark mark) {
+        // The keys are sorted, and an export asks for each line.
+        SortedMap<String, SuggestionMark.FormatChange> changes = mark.changes();
         return mark.kind() == SuggestionMark.Kind.FORMAT
-                && mark.changes().keySet().stream().allMatch(key -> key.startsWith(BOOKMARK_PREFIX));
+                && (changes.isEmpty()
+                        || (changes.firstKey().startsWith(BOOKMARK_PREFIX)
+                                && changes.lastKey().startsWith(BOOKMARK_PREFIX)));
     }
 
     static void requireBufferedCount(String name, int count) {
