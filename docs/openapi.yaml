@@ -650,6 +650,7 @@ paths:
     post:
       operationId: acceptSuggestions
       summary: Accepts suggestions as version seq has them. Safe to repeat.
+      description: A decision that exceeds the limits of one edit is saved as several, and the answer has the last one's seq. So is a rejection.
       x-required-role: editor
       requestBody:
         required: true

@@ -19,6 +19,11 @@ final class TextExport {
     private final Layout layout;
     private final ExportWriter text;
 
+    /** Millions of lines can share one set of 64 marks. */
+    private Attributes lastLineAttributes = Attributes.NONE;
+
+    private boolean isLineEndSuggested;
+
     private TextExport(Layout layout, ExportWriter text) {
         this.layout = layout;
         this.text = text;
@@ -85,7 +90,11 @@ final class TextExport {
             }
         }
         var lineEnd = Component.insert(ExportWriter.PARAGRAPH_SIGN, line.attributes());
-        if (!TextNotation.describeSuggestion(lineEnd).isEmpty()) {
+        if (!line.attributes().equals(lastLineAttributes)) {
+            lastLineAttributes = line.attributes();
+            isLineEndSuggested = !TextNotation.describeSuggestion(lineEnd).isEmpty();
+        }
+        if (isLineEndSuggested) {
             runs.add(lineEnd);
         }
         TextNotation.appendRuns(text, runs);
