@@ -31,11 +31,11 @@ The best of seven repetitions in each of three alternating processes, on a busy 
 | Rules for 100,000 adjacent marks | 66 to 146 ms | 16 to 17 ms |
 | Applying them | 467 to 797 ms | 53 to 64 ms |
 | A suggested line break, checked and applied | 2.7 to 2.9 µs | 1.1 to 2.3 µs |
-| An insert into the rope | KEY_OLD | KEY_NEW |
+| An insert into the rope | 0.58 to 0.62 µs | 0.63 to 0.74 µs. An owner buffers most keystrokes before the rope |
 
 With gateways of 820 MiB and sequencers of 1 GiB, four users at once listed 576,000 suggestions (413), a list of 96 MB (200 or 503), and one of short overlapping runs (413). Other cases were 15,000,000 lines with 60 marks, 400,000 runs, and a rejection of 366,000 components. No node exited. Other documents' edits waited at most 270 ms, but once 2.3 s, which a second run did not repeat.
 
-The growth tests allow 120 allocated bytes per byte of input and result. The largest measured ratio is about 70. On 0.5.0, 13 of their 20 cases fail.
+The growth tests allow 120 allocated bytes per byte of input and result. On 0.5.0, 13 of 20 cases fail, with the largest inputs reduced.
 
 ## Unmetered jobs
 
