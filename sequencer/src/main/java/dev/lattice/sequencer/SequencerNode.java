@@ -111,7 +111,7 @@ public final class SequencerNode {
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata(), revocationStore),
                     new KeyedRequests(shards),
-                    new ImportQueue(environment.loop(), log::isStoreLagging),
+                    new ImportQueue(environment.loop(), log::isStoreLagging, shards.getImportCredits()::hasCredit),
                     metrics);
             var health = new SequencerHealth(environment, settings, log, directory, shards.getStampClock());
             var gateways = new GatewayRoster(environment.loop());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.sequencer.admin.AdminRequest;
 import dev.lattice.sequencer.admin.LogPage;
@@ -66,6 +67,37 @@ class FollowLogTest {
         assertThat(readPages(0, 4, 1)).isEmpty();
         fixture.log.hasQuorum = false;
         assertThat(readPages(0, 0, 1)).isEmpty();
+    }
+
+    @Test
+    void creationsWaitForAnArchiverWithABacklogAndEditsDoNot() {
+        long index = readPages(0, 0, 1).get(0).lastIndex();
+        index = readPages(0, index, 1).get(0).lastIndex();
+        fixture.gateway.createDocument("d", "text\n".repeat(100));
+        int recordCount = fixture.log.getRecordCount();
+
+        fixture.gateway.sendRequest("e", FakeGateway.createCreation("text\n"));
+        fixture.gateway.call("a", new DocumentRequest.NameVersion(1, "Draft"));
+        fixture.runForMillis(2000);
+        assertThat(fixture.log.getRecordCount()).isEqualTo(recordCount + 1);
+
+        readPages(0, index, 1 << 20);
+        fixture.runForMillis(100);
+        assertThat(fixture.log.getRecordCount()).isEqualTo(recordCount + 2);
+    }
+
+    @Test
+    void archiverThatRepeatsItsRequestDoesNotStopCreations() {
+        readPages(0, 0, 1);
+        fixture.gateway.createDocument("d", "text\n".repeat(100));
+        for (int second = 0; second < 9; second++) {
+            fixture.runForMillis(1000);
+            readPages(0, 0, 1);
+        }
+
+        List.of("e", "f").forEach(documentId -> fixture.gateway.createDocument(documentId, "text\n".repeat(100)));
+
+        assertThat(fixture.gateway.readText("f")).startsWith("text");
     }
 
     private List<LogPage> readPages(long recoveryEpoch, long index, int maxBytes) {

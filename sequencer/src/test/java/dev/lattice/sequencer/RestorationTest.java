@@ -10,6 +10,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.sequencer.admin.AdminRequest;
@@ -105,6 +106,55 @@ class RestorationTest {
                 .isEqualTo(generation);
         assertThat(gateway.readContent(DOCUMENT_ID, 0).generation()).isEqualTo(generation);
         assertThat(fixture.log.getRecordCount()).isEqualTo(2);
+    }
+
+    @Test
+    void deletionErasesPartialRestoreAndRefusesItsLaterParts() {
+        sendPartialRestore();
+        assertThat(FakeGateway.getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Delete())))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        applyEntries();
+        fixture.log.appliesEntries = false;
+
+        assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.Delete()))
+                .isInstanceOf(DocumentResponse.Committed.class);
+
+        fixture.log.stopServing();
+        fixture.log.startServing();
+        assertThat(sendPart()).isEqualTo(false);
+        applyEntries();
+        assertThat(FakeGateway.getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.ReadContent(0))))
+                .isEqualTo(ErrorCode.DOCUMENT_DELETED);
+        List<DocumentValue> values = new ArrayList<>();
+        fixture.disk
+                .getStore()
+                .scanRange(
+                        EntryApplier.createKeyPrefix(0),
+                        EntryApplier.createKeyPrefix(1),
+                        stored -> values.add(DocumentValue.fromStored(stored)));
+        assertThat(values)
+                .singleElement()
+                .matches(value -> value.decodeHead().orElseThrow().deleted());
+    }
+
+    @Test
+    void requestForPartialRestoreKeepsCompleteDocument() {
+        sendPart();
+        applyEntries();
+
+        assertThat(admin.sendRequest(new AdminRequest.DeletePartialRestore(DOCUMENT_ID), ByteReader::readBoolean))
+                .isEqualTo(false);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("restored\n");
+    }
+
+    private void sendPartialRestore() {
+        fixture.log.appliesEntries = false;
+        var whole = (LogRecord.Restoration) LogRecord.decode(backup.part());
+        var part = new LogRecord.Restoration(DOCUMENT_ID, false, whole.values().subList(0, 1));
+        admin.sendRequest(
+                new AdminRequest.RestoreParts(List.of(new AdminRequest.RestorePart(backup.nonce(), part.encode()))),
+                ByteReader::hasRemaining);
     }
 
     /** Returns whether the part was appended, or an error code. */

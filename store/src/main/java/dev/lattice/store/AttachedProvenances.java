@@ -36,10 +36,14 @@ public final class AttachedProvenances {
         this.keys = keys;
         this.lastSeq = lastSeq;
         for (LogRecord record : overlay) {
-            if (record instanceof LogRecord.VersionName name && name.seq() > SEQ_OFFSET) {
+            if (record instanceof LogRecord.VersionName name && isProvenance(name)) {
                 overlayNames.put(name.seq() - SEQ_OFFSET, name.name());
             }
         }
+    }
+
+    static boolean isProvenance(LogRecord.VersionName name) {
+        return name.seq() > SEQ_OFFSET;
     }
 
     /** Returns the record that must precede {@code edit}. */

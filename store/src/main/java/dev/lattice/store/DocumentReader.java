@@ -90,6 +90,12 @@ public final class DocumentReader {
 
     /** Returns whether a restore has begun to write the document, and the store may lack some of it. */
     public boolean isRestoring() {
+        // The head of a deleted document needs no restored value, unless entries follow the restore.
+        if (!overlay.isEmpty()
+                && overlay.get(overlay.size() - 1) instanceof LogRecord.Deletion
+                && overlay.stream().noneMatch(LogRecord.Numbered.class::isInstance)) {
+            return false;
+        }
         return overlay.stream().anyMatch(LogRecord.Restoration.class::isInstance)
                 || store.get(keys.createRestoringKey()) != null;
     }

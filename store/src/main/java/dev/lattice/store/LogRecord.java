@@ -16,7 +16,7 @@ import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The payload of a shard log entry: a format version, a kind, the document ID, then the fields of that kind. */
+/** The payload of a shard log entry: a format version, a kind, the document ID, then the fields of that kind. See also {@link RecordTimes}. */
 public sealed interface LogRecord {
     String documentId();
 
@@ -38,8 +38,12 @@ public sealed interface LogRecord {
 
     /** Throws {@link MalformedDataException} only if {@code payload} names no document. */
     static LogRecord decode(byte[] payload) {
+        return readRecord(new ByteReader(payload), payload);
+    }
+
+    /** Like {@link #decode}, and advances {@code reader} from the start of {@code payload} to the end of the record's fields. */
+    static LogRecord readRecord(ByteReader reader, byte[] payload) {
         // Every format version keeps this header.
-        var reader = new ByteReader(payload);
         int version = reader.readByte();
         int kind = reader.readByte();
         String documentId = reader.readString();
@@ -61,6 +65,11 @@ public sealed interface LogRecord {
     /** Returns whether {@code payload}, which names a document, has the kind of an {@link Edit}. */
     static boolean isEdit(byte[] payload) {
         return payload[1] == Edit.KIND || payload[1] == Edit.DECLARED_KIND;
+    }
+
+    /** Returns whether {@code payload}, which names a document, has the kind of a deletion, a hold or a freeze. */
+    static boolean isLifecycleChange(byte[] payload) {
+        return payload[1] == Deletion.KIND || payload[1] == Hold.KIND || payload[1] == Freeze.KIND;
     }
 
     private static LogRecord readFields(int kind, String documentId, ByteReader reader) {

@@ -29,6 +29,7 @@ public sealed interface AdminRequest extends TypedMessage {
             case RestoreParts.TYPE ->
                 new RestoreParts(fields.readList(part -> new RestorePart(part.readInt64(), part.readBytes())));
             case HasDocument.TYPE -> new HasDocument(fields.readString());
+            case DeletePartialRestore.TYPE -> new DeletePartialRestore(fields.readString());
             case FollowLog.TYPE -> new FollowLog(fields.readList(LogCursor::readFrom), fields.readVarint32());
             case InspectDocument.TYPE -> new InspectDocument(fields.readString(), fields.readVarint());
             case CountGateways.TYPE -> new CountGateways();
@@ -141,6 +142,21 @@ public sealed interface AdminRequest extends TypedMessage {
         }
     }
 
+    /** Deletes what an interrupted restore has written under an ID. Result: false if the ID has no such values. */
+    record DeletePartialRestore(String documentId) implements AdminRequest {
+        static final int TYPE = 13;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(documentId);
+        }
+    }
+
     /** The last entry of a shard that a follower has. */
     record LogCursor(int shard, long recoveryEpoch, long index) {
         /** The index of a follower that has none. */
@@ -156,8 +172,8 @@ public sealed interface AdminRequest extends TypedMessage {
     }
 
     /**
-     * Reads the committed entries after each cursor, in order, until they reach {@code maxBytes}. Result: a list with a
-     * {@link LogPage} for each of these shards that the node serves. If the entries are not retained or the recovery epoch
+     * Reads the committed entries after each cursor, in order, until they reach {@code maxBytes}. Result: a {@link
+     * LogAnswer} with a page for each of these shards that the node serves. If the entries are not retained or the recovery epoch
      * differs, the page is empty and starts at the commit index.
      */
     record FollowLog(List<LogCursor> cursors, int maxBytes) implements AdminRequest {

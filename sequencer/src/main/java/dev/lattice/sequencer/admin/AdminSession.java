@@ -18,11 +18,15 @@ import dev.lattice.sequencer.link.GatewayRoster;
 import dev.lattice.sequencer.link.RevocationRelay;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.PartialRestores;
 import dev.lattice.sequencer.shard.ServedShards;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,12 +50,17 @@ public final class AdminSession implements LinkListener {
     private final GatewayRoster gateways;
     private final RevocationRelay revocations;
     private final Link link;
+
+    /** By shard, the highest index after which this link has asked for entries. */
+    private final Map<Integer, Long> followedIndexes = new HashMap<>();
+
     private EventLoop.Timer idleTimer;
     /** Belongs to the background task while {@code busy}. */
     private @Nullable ShardSnapshot snapshot;
 
     private int snapshotShard;
     private long snapshotResetCount;
+    private boolean isPreviousAnswerEmpty;
     private boolean busy;
     private boolean closed;
 
@@ -137,12 +146,21 @@ public final class AdminSession implements LinkListener {
                     this::sendFailure);
         } else if (request instanceof AdminRequest.FollowLog follow) {
             followLog(follow);
+        } else if (request instanceof AdminRequest.DeletePartialRestore delete) {
+            busy = true;
+            PartialRestores.deleteDocument(
+                    shards,
+                    delete.documentId(),
+                    head -> Optional.empty(),
+                    isDeleted -> sendResponse(encodeResult(writer -> writer.writeBoolean(isDeleted))),
+                    this::sendFailure);
         }
     }
 
     @Override
     public void onClose(Link closedLink) {
         closed = true;
+        shards.getImportCredits().removeFollower(link);
         idleTimer.cancel();
         if (!busy) {
             closeSnapshot();
@@ -187,14 +205,43 @@ public final class AdminSession implements LinkListener {
 
     private void followLog(AdminRequest.FollowLog request) {
         busy = true;
+        long timeMillis = shards.getStampClock().getTimeMillis();
         var read = new CommittedLogRead(log, shards, request);
         environment
                 .readExecutor()
                 .submit(
                         () -> read.readPages(environment.store()),
-                        pages -> sendResponse(writer -> writer.writeBoolean(true)
-                                .writeList(read.removeReplacedReplicas(pages), (target, page) -> page.writeTo(target))),
+                        pages -> {
+                            grantImportCredit(request, pages);
+                            var answer = new LogAnswer(
+                                    read.removeReplacedReplicas(pages),
+                                    timeMillis,
+                                    shards.getImportCredits().isImporting(link));
+                            sendResponse(writer -> answer.writeTo(writer.writeBoolean(true)));
+                        },
                         this::sendReadFailure);
+    }
+
+    /** An archiver on standby has no cursor, and one whose destination fails asks for the same entries again. */
+    private void grantImportCredit(AdminRequest.FollowLog request, List<LogPage> pages) {
+        boolean hasCursor = false;
+        boolean hasAdvanced = false;
+        for (AdminRequest.LogCursor cursor : request.cursors()) {
+            if (cursor.index() != AdminRequest.LogCursor.NO_INDEX && cursor.shard() < shards.getShardCount()) {
+                hasCursor = true;
+                hasAdvanced |= cursor.index() > followedIndexes.getOrDefault(cursor.shard(), -1L);
+                followedIndexes.merge(cursor.shard(), cursor.index(), Math::max);
+            }
+        }
+        long answerBytes =
+                pages.stream().mapToLong(page -> page.entries().length).sum();
+        if (closed || !hasCursor) {
+            shards.getImportCredits().removeFollower(link);
+        } else if (hasAdvanced || answerBytes == 0 || isPreviousAnswerEmpty) {
+            shards.getImportCredits()
+                    .grantCredit(link, answerBytes, !pages.stream().allMatch(LogPage::isComplete));
+        }
+        isPreviousAnswerEmpty = answerBytes == 0;
     }
 
     private void restoreParts(List<AdminRequest.RestorePart> parts) {

@@ -45,7 +45,9 @@ final class CommittedLogRead {
                         log.getRecoveryEpoch(shard),
                         log.getResetCount(shard),
                         log.getCommitIndex(shard),
-                        log.listUnappliedEntries(shard)));
+                        cursor.index() == AdminRequest.LogCursor.NO_INDEX
+                                ? List.of()
+                                : log.listUnappliedEntries(shard)));
             }
         }
     }

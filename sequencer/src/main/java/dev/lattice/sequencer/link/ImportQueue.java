@@ -53,6 +53,7 @@ public final class ImportQueue {
 
     private final EventLoop loop;
     private final BooleanSupplier isStoreLagging;
+    private final BooleanSupplier hasArchiveCredit;
 
     /** In the order of the users' turns. Their memory budgets bound the queues. A user whose requests have expired keeps its turn for a retry. */
     private final Map<String, ArrayDeque<Request>> queuesByUser = new LinkedHashMap<>();
@@ -72,9 +73,10 @@ public final class ImportQueue {
     private boolean isStarting;
     private boolean isTimerPending;
 
-    public ImportQueue(EventLoop loop, BooleanSupplier isStoreLagging) {
+    public ImportQueue(EventLoop loop, BooleanSupplier isStoreLagging, BooleanSupplier hasArchiveCredit) {
         this.loop = loop;
         this.isStoreLagging = isStoreLagging;
+        this.hasArchiveCredit = hasArchiveCredit;
     }
 
     /** Runs {@code handler} in its turn, or answers that the node is overloaded. */
@@ -122,6 +124,7 @@ public final class ImportQueue {
 
     private boolean hasRoom() {
         return runningRequests.size() < (int) window
+                && hasArchiveCredit.getAsBoolean()
                 && (!isStoreLagging.getAsBoolean() || loop.getNanoTime() - lastStartNanos >= LAGGING_INTERVAL_NANOS);
     }
 

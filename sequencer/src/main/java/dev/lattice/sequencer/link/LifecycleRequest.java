@@ -5,15 +5,18 @@ import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.LegalHold;
 import dev.lattice.protocol.RequestKey;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.document.ContentLoader;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.PartialRestores;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.FreezeStamp;
 import dev.lattice.store.LogRecord;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +62,33 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                         respondOrRepeat,
                         lifecycle -> lifecycle.deleteDocument(request, check.requiredSeq())),
                 respondOrRepeat::accept);
+    }
+
+    /** Passes on {@code response}, unless it refuses the deletion of a document whose restore is incomplete. */
+    static void deleteIfPartialRestore(
+            ServiceContext context,
+            String documentId,
+            DocumentRequest request,
+            DocumentResponse response,
+            Consumer<DocumentResponse> respond) {
+        if (!(response instanceof DocumentResponse.Failure failure)
+                || !failure.equals(Failures.createRestoring(documentId))
+                || !((request instanceof DocumentRequest.Keyed keyed
+                                ? DocumentRequest.readFrom(new ByteReader(keyed.request()))
+                                : request)
+                        instanceof DocumentRequest.Delete delete)) {
+            respond.accept(response);
+            return;
+        }
+        PartialRestores.deleteDocument(
+                context.shards(),
+                documentId,
+                head -> head.hold().isActive()
+                        ? Optional.of(createHeldFailure(documentId))
+                        : Optional.of(createFrozenSeqFailure(documentId, delete.frozenSeq()))
+                                .filter(unused -> delete.frozenSeq() != (head.freeze() == null ? 0 : head.seq())),
+                isDeleted -> respond.accept(isDeleted ? DELETED : response),
+                respond::accept);
     }
 
     void nameVersion(DocumentRequest.NameVersion request, @Nullable RequestKey key) {
@@ -181,14 +211,12 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
         if (document.isDeletionAppended()) {
             awaitCommit(onDeleted);
         } else if (document.getLatestHold().isActive()) {
-            awaitCommit(() -> respond.accept(Failures.createPermanent(
-                    ErrorCode.DOCUMENT_HELD,
-                    "Document " + document.getDocumentId() + " is under a legal hold, which must be lifted first")));
+            awaitCommit(() -> respond.accept(createHeldFailure(document.getDocumentId())));
         } else if (requiredSeq != 0 && requiredSeq != document.getAssignedSeq()) {
             awaitCommit(() -> respond.accept(Failures.createChangedVersion(requiredSeq)));
         } else if (request.frozenSeq() != (document.isFreezeAppended() ? document.getAssignedSeq() : 0)) {
             // A failover may yet lose the freeze.
-            awaitCommit(() -> refuseDeletion(request.frozenSeq()));
+            awaitCommit(() -> respond.accept(createFrozenSeqFailure(document.getDocumentId(), request.frozenSeq())));
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
@@ -202,16 +230,19 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
         }
     }
 
-    private void refuseDeletion(long frozenSeq) {
-        respond.accept(
-                frozenSeq == 0
-                        ? Failures.createPermanent(
-                                ErrorCode.DOCUMENT_FROZEN,
-                                "Document " + document.getDocumentId()
-                                        + " is frozen; its deletion requires frozenSeq, the seq of its freeze")
-                        : Failures.createPermanent(
-                                ErrorCode.SEQ_MISMATCH,
-                                "Document " + document.getDocumentId() + " is not frozen at frozenSeq=" + frozenSeq));
+    private static DocumentResponse.Failure createHeldFailure(String documentId) {
+        return Failures.createPermanent(
+                ErrorCode.DOCUMENT_HELD,
+                "Document " + documentId + " is under a legal hold, which must be lifted first");
+    }
+
+    private static DocumentResponse.Failure createFrozenSeqFailure(String documentId, long frozenSeq) {
+        return frozenSeq == 0
+                ? Failures.createPermanent(
+                        ErrorCode.DOCUMENT_FROZEN,
+                        "Document " + documentId + " is frozen; its deletion requires frozenSeq, the seq of its freeze")
+                : Failures.createPermanent(
+                        ErrorCode.SEQ_MISMATCH, "Document " + documentId + " is not frozen at frozenSeq=" + frozenSeq);
     }
 
     private void refuseFreeze(long reviewedSeq, long latestSeq) {

@@ -44,7 +44,14 @@ public final class RequestSession implements LinkListener {
             return;
         }
         unansweredJobs.put(frame.requestId(), job);
-        var respond = new Responder(job, response -> sendResponse(frame, job, response));
+        var respond = new Responder(
+                job,
+                response -> LifecycleRequest.deleteIfPartialRestore(
+                        context,
+                        frame.documentId(),
+                        frame.request(),
+                        response,
+                        result -> sendResponse(frame, job, result)));
         if (frame.request() instanceof DocumentRequest.Keyed keyed) {
             DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(keyed.request()));
             context.keyedRequests()

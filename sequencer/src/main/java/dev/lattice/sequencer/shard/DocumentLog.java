@@ -237,7 +237,7 @@ public final class DocumentLog {
 
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */
     public boolean canAppend() {
-        return !restoring && !deletionAppended && canAppendRestoration();
+        return !restoring && canAppendRestoration();
     }
 
     /** Returns whether a restore has begun. The head is then absent, until this object is released and opened again. */
@@ -252,7 +252,10 @@ public final class DocumentLog {
 
     /** Like {@link #canAppend}, for a {@link LogRecord.Restoration}. */
     public boolean canAppendRestoration() {
-        return !shard.isClosed() && commitWaiters.size() < MAX_WAITER_COUNT && shard.node.log.canAppend(shard.shard);
+        return !deletionAppended
+                && !shard.isClosed()
+                && commitWaiters.size() < MAX_WAITER_COUNT
+                && shard.node.log.canAppend(shard.shard);
     }
 
     public void appendRecord(LogRecord record) {

@@ -45,7 +45,7 @@ public final class Failures {
                 "The cursor precedes a restore or a forced recovery; start again without a cursor");
     }
 
-    static Failure createRestoring(String documentId) {
+    public static Failure createRestoring(String documentId) {
         return new Failure(ErrorCode.UNAVAILABLE, "Document " + documentId + " is being restored", ERROR_RETRY_MILLIS);
     }
 

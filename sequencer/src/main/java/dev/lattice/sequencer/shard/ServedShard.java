@@ -3,6 +3,7 @@ package dev.lattice.sequencer.shard;
 import dev.lattice.log.LogEntry;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.store.LogRecord;
+import dev.lattice.store.RecordTimes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,7 +91,12 @@ final class ServedShard {
     }
 
     long appendRecord(DocumentLog document, LogRecord record) {
-        byte[] payload = record.encode();
+        byte[] payload = record instanceof LogRecord.Edit
+                ? record.encode()
+                : RecordTimes.encodeRecord(record, node.getStampClock().getTimeMillis());
+        if (record instanceof LogRecord.Creation || record instanceof LogRecord.ContentPart) {
+            node.getImportCredits().consumeBytes(payload.length);
+        }
         long index = node.log.append(shard, payload);
         uncommittedRecords.add(new AppendedRecord(index, document, record, payload, node.loop.getNanoTime()));
         return index;

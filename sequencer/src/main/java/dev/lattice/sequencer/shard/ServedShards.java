@@ -39,6 +39,7 @@ public final class ServedShards {
     final MemoryBudget budget;
     final StallMeter stalls;
     private final StampClock stampClock;
+    private final ImportCredits importCredits;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
@@ -52,6 +53,7 @@ public final class ServedShards {
             SequencerMetrics metrics) {
         this.loop = environment.loop();
         this.stampClock = new StampClock(loop);
+        this.importCredits = new ImportCredits(loop);
         this.store = environment.store();
         this.log = log;
         this.metrics = metrics;
@@ -82,6 +84,10 @@ public final class ServedShards {
 
     public StampClock getStampClock() {
         return stampClock;
+    }
+
+    public ImportCredits getImportCredits() {
+        return importCredits;
     }
 
     public MemoryBudget getBudget() {

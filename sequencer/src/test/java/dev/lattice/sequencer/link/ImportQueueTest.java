@@ -22,7 +22,7 @@ class ImportQueueTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess loop = new SimulatedProcess(simulation, "sequencer");
     private boolean isStoreLagging;
-    private final ImportQueue queue = new ImportQueue(loop, () -> isStoreLagging);
+    private final ImportQueue queue = new ImportQueue(loop, () -> isStoreLagging, () -> true);
     private long serviceNanos = TimeUnit.MILLISECONDS.toNanos(5);
     private long roundTripNanos;
     private double slowCommitShare;
