@@ -398,3 +398,14 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No archiver runs, so new edits have no copy outside the cluster. Start one.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_archive_expiry_healthy{job="lattice",instance="n1"}', values: 0x20}
+      - {series: 'lattice_archive_expiry_healthy{job="lattice",instance="n2"}', values: 1x20}
+    alert_rule_test:
+      - alertname: LatticeArchiveExpiryFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: The archive has a damaged object, or keeps text that should be erased. Run `lattice admin status` for the cause.

@@ -32,6 +32,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The archive is over 10 s behind. Run `lattice admin status` for the cause.
+      - alert: LatticeArchiveExpiryFailing
+        expr: lattice_archive_expiry_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive has a damaged object, or keeps text that should be erased. Run `lattice admin status` for the cause.
       - alert: LatticeNoArchiver
         expr: absent(lattice_archive_lag_seconds)
         for: 1m

@@ -5,26 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.archive.cluster.ShardTaskRunner;
 import dev.lattice.archive.cluster.TransferSettings;
 import dev.lattice.archive.format.Catalog;
+import dev.lattice.archive.format.Compression;
 import dev.lattice.archive.restore.RestorePlan;
 import dev.lattice.archive.restore.ShardReplay;
 import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.archive.write.ArchiveSettings;
 import dev.lattice.archive.write.Archiver;
+import dev.lattice.archive.write.ArchiverEnvironment;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.store.DocumentAudit;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.StoredDocument;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A fake cluster, a destination in memory, and archivers that run only when a test calls them. */
 final class ArchiveFixture {
@@ -35,6 +46,7 @@ final class ArchiveFixture {
     /** What a restore would write. */
     record Restored(
             Map<String, String> texts,
+            Map<String, String> annotations,
             long completeMillis,
             List<StoredRevocation> revocations,
             ShardReplay.Result result,
@@ -44,13 +56,31 @@ final class ArchiveFixture {
     final MemoryStore store = new MemoryStore();
     final ShardTaskRunner tasks = new ShardTaskRunner(new TransferSettings(1, 1, Duration.ZERO, false));
     private final ArchiveSettings settings;
+    private final Random idRandom = new Random(0);
 
     ArchiveFixture(Duration retention, Duration baseInterval) {
         settings = new ArchiveSettings(retention, baseInterval);
     }
 
     Archiver createArchiver(ObjectStore destination) {
-        return new Archiver(cluster, destination, settings, cluster, tasks, Runnable::run);
+        return createArchiver(destination, cluster, () -> false);
+    }
+
+    /** While {@code isCutOff}, no sequencer answers this archiver. */
+    Archiver createArchiver(ObjectStore destination, InstantSource wallClock, BooleanSupplier isCutOff) {
+        var environment = new ArchiverEnvironment(
+                wallClock,
+                () -> TimeUnit.MILLISECONDS.toNanos(cluster.millis()),
+                () -> new UUID(idRandom.nextLong(), idRandom.nextLong()),
+                task -> {
+                    Set<String> silentNodeIds = Set.copyOf(cluster.silentNodeIds);
+                    if (isCutOff.getAsBoolean()) {
+                        cluster.shards.forEach(shard -> cluster.silentNodeIds.add(shard.owner));
+                    }
+                    task.run();
+                    cluster.silentNodeIds.retainAll(silentNodeIds);
+                });
+        return new Archiver(cluster, destination, settings, environment, tasks);
     }
 
     void runRounds(Archiver archiver, int roundCount) throws InterruptedException {
@@ -58,11 +88,16 @@ final class ArchiveFixture {
             cluster.advanceClock(ROUND_INTERVAL);
             archiver.archiveLog();
             archiver.maintainBases();
+            archiver.expireObjects();
         }
     }
 
     Catalog readCatalog() throws IOException {
-        return Catalog.readArchive(store.openChild(Catalog.getArchiveName(FakeCluster.CONFIG.clusterId())));
+        return readCatalog(store);
+    }
+
+    static Catalog readCatalog(ObjectStore destination) throws IOException {
+        return Catalog.readArchive(destination.openChild(Catalog.getArchiveName(FakeCluster.CONFIG.clusterId())));
     }
 
     Restored restoreTexts(long targetMillis) throws IOException, InterruptedException {
@@ -71,12 +106,20 @@ final class ArchiveFixture {
 
     Restored restoreTexts(long targetMillis, boolean allowsIncomplete, Consumer<StoredDocument> inspectDocument)
             throws IOException, InterruptedException {
+        return restoreTexts(readCatalog(), targetMillis, allowsIncomplete, inspectDocument);
+    }
+
+    Restored restoreTexts(
+            Catalog catalog, long targetMillis, boolean allowsIncomplete, Consumer<StoredDocument> inspectDocument)
+            throws IOException, InterruptedException {
         Map<String, String> texts = new TreeMap<>();
+        Map<String, String> annotations = new TreeMap<>();
         List<ShardReplay.Result> results = new ArrayList<>();
-        try (var plan = RestorePlan.createPlan(readCatalog(), targetMillis, null, allowsIncomplete, tasks)) {
+        try (var plan = RestorePlan.createPlan(catalog, targetMillis, null, allowsIncomplete, tasks)) {
             for (int index = 0; index < plan.getShardCount(); index++) {
                 results.add(plan.replayShard(index, documentId -> true, document -> {
                     inspectDocument.accept(document);
+                    addAnnotations(document, annotations);
                     assertThat(texts.put(document.getDocumentId(), readText(document)))
                             .isNull();
                 }));
@@ -84,7 +127,12 @@ final class ArchiveFixture {
             ShardReplay.Result result = ShardReplay.Result.combine(results);
             assertThat(result.omissions()).isEmpty();
             return new Restored(
-                    texts, plan.getCompleteTime().toEpochMilli(), plan.listRevocations(), result, plan.listProblems());
+                    texts,
+                    annotations,
+                    plan.getCompleteTime().toEpochMilli(),
+                    plan.listRevocations(),
+                    result,
+                    plan.listProblems());
         }
     }
 
@@ -95,6 +143,30 @@ final class ArchiveFixture {
                 .results()
                 .mapToLong(match -> Instant.parse(match.group(1)).toEpochMilli())
                 .findFirst();
+    }
+
+    /** Returns the contents of the compressed objects, and of their old versions. */
+    List<String> listDecompressedObjects() {
+        return Stream.concat(
+                        store.objects().entrySet().stream(),
+                        store.oldVersions().entrySet().stream()
+                                .map(version -> Map.entry(version.getKey().key(), version.getValue())))
+                .filter(object -> object.getKey().endsWith(".zst"))
+                .map(object -> new String(Compression.decompress(object.getValue()), StandardCharsets.ISO_8859_1))
+                .toList();
+    }
+
+    private static void addAnnotations(StoredDocument document, Map<String, String> annotations) {
+        String documentId = document.getDocumentId();
+        var reader = new DocumentReader(document, 0, documentId, List.of());
+        reader.readVersionNames(1, 1).values().forEach(name -> annotations.put(documentId + "/name", name));
+        reader.getComments()
+                .readThreads("")
+                .values()
+                .forEach(thread -> annotations.put(documentId + "/thread", thread.toString()));
+        reader.getConflicts()
+                .findCheckpoint()
+                .ifPresent(bytes -> annotations.put(documentId + "/conflicts", Arrays.toString(bytes)));
     }
 
     private static String readText(StoredDocument document) {

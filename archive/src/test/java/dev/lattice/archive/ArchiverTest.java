@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.archive.format.ArchiveHead;
 import dev.lattice.archive.format.Catalog;
-import dev.lattice.archive.format.Compression;
 import dev.lattice.archive.format.Segment;
 import dev.lattice.archive.restore.ArchiveVerifier;
 import dev.lattice.archive.restore.RestorePlan;
@@ -23,7 +22,6 @@ import dev.lattice.store.FreezeStamp;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,12 +44,16 @@ class ArchiverTest {
     private final ArchiveFixture fixture = new ArchiveFixture(RETENTION, BASE_INTERVAL);
     private final FakeCluster cluster = fixture.cluster;
     private final AtomicBoolean isDestinationFull = new AtomicBoolean();
-    private final Archiver archiver = fixture.createArchiver(fixture.store.withInterceptor(change -> {
-        if (isDestinationFull.get()) {
-            throw new IOException("No space left on device");
-        }
-        change.run();
-    }));
+    private final Archiver archiver =
+            fixture.createArchiver(fixture.store.withInterceptor(new MemoryStore.Interceptor() {
+                @Override
+                public void runChange(String key, Runnable change) throws IOException {
+                    if (isDestinationFull.get()) {
+                        throw new IOException("No space left on device");
+                    }
+                    change.run();
+                }
+            }));
 
     @BeforeEach
     void archiveFirstVersions() throws InterruptedException {
@@ -276,13 +278,13 @@ class ArchiverTest {
         cluster.typeText("a", "secret");
         fixture.runRounds(archiver, BASE_ROUND_COUNT);
         cluster.appendRecord(new LogRecord.Deletion("a"));
-        assertThat(listDecompressedObjects()).anyMatch(content -> content.contains("secret"));
+        assertThat(fixture.listDecompressedObjects()).anyMatch(content -> content.contains("secret"));
         int readCount = cluster.shardReadCount;
 
         fixture.runRounds(
                 archiver, (int) RETENTION.plus(BASE_INTERVAL.multipliedBy(3)).dividedBy(ArchiveFixture.ROUND_INTERVAL));
 
-        assertThat(listDecompressedObjects()).noneMatch(content -> content.contains("secret"));
+        assertThat(fixture.listDecompressedObjects()).noneMatch(content -> content.contains("secret"));
         assertThat(cluster.shardReadCount).isEqualTo(readCount + 1);
         assertThat(fixture.restoreTexts(cluster.millis() - RETENTION.toMillis()).texts())
                 .isEqualTo(cluster.getTexts());
@@ -293,7 +295,7 @@ class ArchiverTest {
 
     @Test
     void sourceWithSeveralClustersNeedsAChoice() throws Exception {
-        new ArchiveHead("other", 0, 0, 0).writeHead(fixture.store.openChild(Catalog.getArchiveName(7)));
+        new ArchiveHead("other", 0, 0, 0, 0, 0).writeHead(fixture.store.openChild(Catalog.getArchiveName(7)));
 
         assertThatThrownBy(() -> Catalog.readSource(fixture.store, name -> true))
                 .hasMessageContainingAll("several clusters", "cluster-42, until 2027", "cluster-7");
@@ -313,12 +315,5 @@ class ArchiverTest {
                     .isEqualTo(cluster.textsByMillis.floorEntry(offeredMillis).getValue());
             return 1;
         }
-    }
-
-    private List<String> listDecompressedObjects() {
-        return fixture.store.objects().entrySet().stream()
-                .filter(object -> object.getKey().endsWith(".zst"))
-                .map(object -> new String(Compression.decompress(object.getValue()), StandardCharsets.ISO_8859_1))
-                .toList();
     }
 }

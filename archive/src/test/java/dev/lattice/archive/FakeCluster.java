@@ -5,26 +5,34 @@ import dev.lattice.archive.cluster.RetryTimeoutException;
 import dev.lattice.log.LogEntry;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.comment.CommentThread;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.sequencer.admin.LogAnswer;
 import dev.lattice.sequencer.admin.LogPage;
 import dev.lattice.store.DocumentValue;
 import dev.lattice.store.LogRecord;
+import dev.lattice.store.RecordTimes;
 import dev.lattice.store.StoredDocument;
+import dev.lattice.store.StoredThread;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -36,11 +44,15 @@ final class FakeCluster implements ClusterSource, InstantSource {
 
     static final class Shard {
         final List<LogRecord> records = new ArrayList<>();
+        final List<byte[]> payloads = new ArrayList<>();
         String owner = "first";
         long recoveryEpoch;
 
         /** The entries through this index are no longer retained. */
         int expiredIndex;
+
+        /** Only the other replicas retain the entries through this index. */
+        int copiedIndex;
     }
 
     final List<Shard> shards =
@@ -50,8 +62,17 @@ final class FakeCluster implements ClusterSource, InstantSource {
     int maxPageEntryCount = Integer.MAX_VALUE;
     int shardReadCount;
 
+    /** If false, a record has no time unless it is an entry or a freeze, as in release 0.5.0. */
+    boolean datesRecords = true;
+
+    /** A step of every sequencer's clock. */
+    Duration clockOffset = Duration.ZERO;
+
     /** Each document's text, or {@link #DELETED}, from each time on. */
     final NavigableMap<Long, Map<String, String>> textsByMillis = new TreeMap<>(Map.of(0L, Map.of()));
+
+    /** The version names, comment threads and conflicts, by document ID and kind, from each time on. */
+    final NavigableMap<Long, Map<String, String>> annotationsByMillis = new TreeMap<>(Map.of(0L, Map.of()));
 
     private volatile long nowMillis = Instant.parse("2027-01-07T00:00:00Z").toEpochMilli();
 
@@ -83,7 +104,25 @@ final class FakeCluster implements ClusterSource, InstantSource {
 
     void appendRecord(LogRecord record) {
         getShard(record.documentId()).records.add(record);
+        getShard(record.documentId())
+                .payloads
+                .add(datesRecords ? RecordTimes.encodeRecord(record, nowMillis + 1) : record.encode());
         updateModel();
+    }
+
+    /** Changes what users read without a new {@code seq}. {@code kind} is from 0 to 2. */
+    void annotateDocument(String documentId, int kind) {
+        var thread = new CommentThread(1, CommentThread.SHARED, nowMillis, 0, 1, false, List.of());
+        appendRecord(
+                switch (kind) {
+                    case 0 ->
+                        new LogRecord.VersionName(documentId, 1, "name-" + nowMillis, new RequestKey(0, nowMillis));
+                    case 1 ->
+                        new LogRecord.CommentThreads(documentId, List.of(new StoredThread(thread, 1, "", List.of())));
+                    default ->
+                        new LogRecord.DisputeCheckpoint(
+                                documentId, Long.toString(nowMillis).getBytes(StandardCharsets.UTF_8));
+                });
     }
 
     /** Continues a shard in a new recovery epoch, without up to two edits at its end. */
@@ -94,8 +133,10 @@ final class FakeCluster implements ClusterSource, InstantSource {
                         && shard.records.get(shard.records.size() - 1) instanceof LogRecord.Edit;
                 count++) {
             shard.records.remove(shard.records.size() - 1);
+            shard.payloads.remove(shard.payloads.size() - 1);
         }
         shard.expiredIndex = Math.min(shard.expiredIndex, shard.records.size());
+        shard.copiedIndex = Math.min(shard.copiedIndex, shard.records.size());
         shard.recoveryEpoch++;
         updateModel();
     }
@@ -130,11 +171,37 @@ final class FakeCluster implements ClusterSource, InstantSource {
     }
 
     @Override
-    public List<LogPage> readLog(String nodeId, AdminRequest.FollowLog request) {
+    public LogAnswer readLog(String nodeId, AdminRequest.FollowLog request) {
         if (silentNodeIds.contains(nodeId)) {
             throw new IllegalStateException("nodeId=" + nodeId + " does not answer");
         }
-        return request.cursors().stream().map(this::readPage).toList();
+        return new LogAnswer(
+                request.cursors().stream()
+                        .map(cursor -> readPage(cursor, shards.get(cursor.shard()).copiedIndex))
+                        .toList(),
+                nowMillis + clockOffset.toMillis(),
+                false);
+    }
+
+    @Override
+    public List<String> listReplicas(int shard) {
+        return List.of(getOwner(shard), "unreachable", "follower");
+    }
+
+    @Override
+    public Optional<LogPage> readRetainedLog(String nodeId, AdminRequest.LogCursor cursor, int maxBytes) {
+        if (!nodeId.equals("follower")) {
+            throw new IllegalStateException("nodeId=" + nodeId + " does not answer");
+        }
+        return Optional.of(readPage(cursor, 0))
+                .filter(page -> page.recoveryEpoch() == cursor.recoveryEpoch() && page.afterIndex() == cursor.index())
+                .map(page -> new LogPage(
+                        page.shard(),
+                        page.recoveryEpoch(),
+                        page.afterIndex(),
+                        page.lastIndex(),
+                        false,
+                        page.entries()));
     }
 
     @Override
@@ -162,18 +229,17 @@ final class FakeCluster implements ClusterSource, InstantSource {
         return new ShardRead(new TreeMap<>(Map.of("", appliedIndex)), List.of());
     }
 
-    private LogPage readPage(AdminRequest.LogCursor cursor) {
+    private LogPage readPage(AdminRequest.LogCursor cursor, int copiedIndex) {
         Shard shard = shards.get(cursor.shard());
         int commitIndex = shard.records.size();
-        long afterIndex = cursor.recoveryEpoch() == shard.recoveryEpoch && cursor.index() >= shard.expiredIndex
+        long afterIndex = cursor.recoveryEpoch() == shard.recoveryEpoch
+                        && cursor.index() >= Math.max(copiedIndex, shard.expiredIndex)
                 ? cursor.index()
                 : commitIndex;
         long lastIndex = Math.min(commitIndex, afterIndex + maxPageEntryCount);
         var entries = new ByteWriter();
         for (long index = afterIndex + 1; index <= lastIndex; index++) {
-            LogPage.writeEntry(
-                    entries,
-                    new LogEntry(1, index, shard.records.get((int) index - 1).encode()));
+            LogPage.writeEntry(entries, new LogEntry(1, index, shard.payloads.get((int) index - 1)));
         }
         return new LogPage(
                 cursor.shard(),
@@ -186,6 +252,7 @@ final class FakeCluster implements ClusterSource, InstantSource {
 
     private void updateModel() {
         Map<String, String> texts = new TreeMap<>();
+        Map<String, String> annotations = new TreeMap<>();
         shards.stream().flatMap(shard -> shard.records.stream()).forEach(record -> {
             if (record instanceof LogRecord.Numbered numbered) {
                 Delta delta = DeltaCodec.decode(
@@ -193,10 +260,19 @@ final class FakeCluster implements ClusterSource, InstantSource {
                 texts.merge(record.documentId(), delta.getComponent(0).text(), (earlier, later) -> later + earlier);
             } else if (record instanceof LogRecord.Deletion) {
                 texts.put(record.documentId(), DELETED);
+            } else if (record instanceof LogRecord.VersionName name) {
+                annotations.put(record.documentId() + "/name", name.name());
+            } else if (record instanceof LogRecord.CommentThreads comments) {
+                annotations.put(
+                        record.documentId() + "/thread",
+                        comments.threads().get(0).toString());
+            } else if (record instanceof LogRecord.DisputeCheckpoint checkpoint) {
+                annotations.put(record.documentId() + "/conflicts", Arrays.toString(checkpoint.bytes()));
             }
         });
         advanceClock(Duration.ofMillis(1));
         textsByMillis.put(nowMillis, texts);
+        annotationsByMillis.put(nowMillis, annotations);
         advanceClock(Duration.ofMillis(1));
     }
 }

@@ -5,29 +5,53 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Objects in memory. {@code interceptor} runs each write and deletion, so it can delay, fail or skip one. */
-record MemoryStore(NavigableMap<String, byte[]> objects, String prefix, Interceptor interceptor)
+/** A bucket with versioning, in memory. {@code interceptor} can delay, fail, repeat or truncate each call. */
+record MemoryStore(
+        NavigableMap<String, byte[]> objects,
+        Map<OldVersion, byte[]> oldVersions,
+        AtomicLong versionCount,
+        String prefix,
+        Interceptor interceptor)
         implements ObjectStore {
     interface Interceptor {
-        void runChange(Runnable change) throws IOException;
+        /** Runs a write or a deletion. */
+        default void runChange(String key, Runnable change) throws IOException {
+            change.run();
+        }
+
+        /** Precedes a read or a listing, and returns the fraction of its result that arrives. Below 0, an object seems absent. */
+        default double startRead(String key) throws IOException {
+            return 1;
+        }
     }
 
     MemoryStore() {
-        this(new ConcurrentSkipListMap<>(), "", Runnable::run);
+        this(
+                new ConcurrentSkipListMap<>(),
+                Collections.synchronizedMap(new LinkedHashMap<>()),
+                new AtomicLong(),
+                "",
+                new Interceptor() {});
     }
 
     MemoryStore withInterceptor(Interceptor newInterceptor) {
-        return new MemoryStore(objects, prefix, newInterceptor);
+        return new MemoryStore(objects, oldVersions, versionCount, prefix, newInterceptor);
     }
 
     @Override
     public ObjectStore openChild(String name) {
-        return new MemoryStore(objects, prefix + name + "/", interceptor);
+        return new MemoryStore(objects, oldVersions, versionCount, prefix + name + "/", interceptor);
     }
 
     @Override
@@ -37,23 +61,24 @@ record MemoryStore(NavigableMap<String, byte[]> objects, String prefix, Intercep
 
     @Override
     public void writeObject(String key, byte[] content) throws IOException {
-        interceptor.runChange(() -> objects.put(prefix + key, content));
+        interceptor.runChange(prefix + key, () -> keepVersion(key, objects.put(prefix + key, content)));
     }
 
     @Override
     public InputStream openObject(String key) throws IOException {
+        double fraction = interceptor.startRead(prefix + key);
         byte[] content = objects.get(prefix + key);
-        if (content == null) {
+        if (content == null || fraction < 0) {
             throw new NoSuchFileException(prefix + key);
         }
-        return new ByteArrayInputStream(content);
+        return new ByteArrayInputStream(Arrays.copyOf(content, (int) (fraction * content.length)));
     }
 
     @Override
-    public List<String> listKeys(String directory, String afterKey) {
-        return streamKeys()
-                .filter(key -> key.startsWith(directory + "/") && key.compareTo(afterKey) > 0)
-                .toList();
+    public List<String> listKeys(String directory, String afterKey) throws IOException {
+        double fraction = interceptor.startRead(prefix + directory);
+        return truncateListing(
+                streamKeys().filter(key -> key.startsWith(directory + "/") && key.compareTo(afterKey) > 0), fraction);
     }
 
     @Override
@@ -63,7 +88,37 @@ record MemoryStore(NavigableMap<String, byte[]> objects, String prefix, Intercep
 
     @Override
     public void deleteObject(String key) throws IOException {
-        interceptor.runChange(() -> objects.remove(prefix + key));
+        interceptor.runChange(prefix + key, () -> keepVersion(key, objects.remove(prefix + key)));
+    }
+
+    @Override
+    public List<OldVersion> listOldVersions(String keyPrefix) throws IOException {
+        double fraction = interceptor.startRead(prefix + keyPrefix);
+        return truncateListing(
+                oldVersions.keySet().stream()
+                        .filter(version -> version.key().startsWith(prefix + keyPrefix))
+                        .map(version -> new OldVersion(version.key().substring(prefix.length()), version.versionId())),
+                fraction);
+    }
+
+    @Override
+    public void deleteVersion(OldVersion version) throws IOException {
+        interceptor.runChange(
+                prefix + version.key() + "?versionId",
+                () -> oldVersions.remove(new OldVersion(prefix + version.key(), version.versionId())));
+    }
+
+    private void keepVersion(String key, byte @Nullable [] content) {
+        if (content != null) {
+            oldVersions.put(new OldVersion(prefix + key, Long.toString(versionCount.incrementAndGet())), content);
+        }
+    }
+
+    /** A negative {@code fraction} omits the first items, as a directory does that cannot be examined. */
+    private static <T> List<T> truncateListing(Stream<T> items, double fraction) {
+        List<T> all = items.toList();
+        int count = (int) (Math.abs(fraction) * all.size());
+        return fraction < 0 ? all.subList(all.size() - count, all.size()) : all.subList(0, count);
     }
 
     private Stream<String> streamKeys() {

@@ -14,6 +14,7 @@ import dev.lattice.runtime.Network;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
 import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.sequencer.admin.LogAnswer;
 import dev.lattice.sequencer.admin.LogPage;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reaches the shards of a live cluster: throttled, and across failovers. It keeps working while the coordinators are down. */
 public final class ClusterAccess implements ClusterSource, AutoCloseable {
@@ -103,18 +105,34 @@ public final class ClusterAccess implements ClusterSource, AutoCloseable {
     }
 
     @Override
-    public List<LogPage> readLog(String nodeId, AdminRequest.FollowLog request) throws InterruptedException {
+    public LogAnswer readLog(String nodeId, AdminRequest.FollowLog request) throws InterruptedException {
         SequencerConnection connection = Objects.requireNonNullElseGet(
                 idleLogConnections.remove(nodeId), () -> new SequencerConnection(loop, network, getNode(nodeId)));
         SequencerConnection unusedConnection = connection;
         try {
-            List<LogPage> pages = connection.sendRequest(request).readList(LogPage::readFrom);
+            LogAnswer answer = LogAnswer.readFrom(connection.sendRequest(request));
             unusedConnection = idleLogConnections.put(nodeId, connection);
-            return pages;
+            return answer;
         } finally {
             if (unusedConnection != null) {
                 unusedConnection.close();
             }
+        }
+    }
+
+    @Override
+    public List<String> listReplicas(int shard) {
+        ShardRecord record = getRecord(shard);
+        return Stream.concat(record.replicas().stream(), record.nextReplicas().stream())
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public Optional<LogPage> readRetainedLog(String nodeId, AdminRequest.LogCursor cursor, int maxBytes)
+            throws InterruptedException {
+        try (var connection = new SequencerConnection(loop, network, getNode(nodeId))) {
+            return new ReplicaReader(connection, cursor.shard(), 0).readLogPage(cursor, maxBytes);
         }
     }
 

@@ -3,7 +3,9 @@ package dev.lattice.archive.cluster;
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.sequencer.admin.LogPage;
 import dev.lattice.store.DocumentValue;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
@@ -131,6 +133,30 @@ public final class ReplicaReader {
             index = batch.getLastIndex();
         }
         return entriesByDocument;
+    }
+
+    /** Returns about {@code maxBytes} of the applied entries after {@code cursor}, or nothing if the first is not retained. */
+    Optional<LogPage> readLogPage(AdminRequest.LogCursor cursor, int maxBytes) throws InterruptedException {
+        var entries = new ByteWriter();
+        long index = cursor.index();
+        while (index < appliedIndex && entries.size() < maxBytes) {
+            EntryBatch batch;
+            try {
+                batch = EntryBatch.readFrom(sendRead(new AdminRequest.ReadLog(index)));
+            } catch (RetryableException notRetained) {
+                break;
+            }
+            // A replica that has missed a forced recovery holds other entries under these indexes.
+            if (batch.getLastPosition().epoch() < cursor.recoveryEpoch()) {
+                break;
+            }
+            batch.getUserEntries().forEach(entry -> LogPage.writeEntry(entries, entry));
+            index = batch.getLastIndex();
+        }
+        return index == cursor.index()
+                ? Optional.empty()
+                : Optional.of(new LogPage(
+                        shard, cursor.recoveryEpoch(), cursor.index(), index, false, entries.toByteArray()));
     }
 
     private ByteReader sendRead(AdminRequest request) throws InterruptedException {

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,8 +54,20 @@ public final class ShardTaskRunner {
         ExecutorService executor = Executors.newFixedThreadPool(settings.threadCount());
         try {
             var completions = new ExecutorCompletionService<Map.Entry<Integer, T>>(executor);
+            var hasFailed = new AtomicBoolean();
             IntStream.range(0, shardCount).forEach(shard -> {
-                var unused = completions.submit(() -> Map.entry(shard, task.processShard(shard)));
+                var unused = completions.submit(() -> {
+                    // No task starts after a failure. The shutdown of the executor ends the wait.
+                    if (hasFailed.get()) {
+                        new CountDownLatch(1).await();
+                    }
+                    try {
+                        return Map.entry(shard, task.processShard(shard));
+                    } catch (IOException | RuntimeException failure) {
+                        hasFailed.set(true);
+                        throw failure;
+                    }
+                });
             });
             Map<Integer, T> results = new TreeMap<>();
             long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();

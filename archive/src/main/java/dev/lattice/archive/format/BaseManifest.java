@@ -1,5 +1,6 @@
 package dev.lattice.archive.format;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -43,6 +44,9 @@ public record BaseManifest(
     /** A backup repeats its omissions in this file. Up to format 3, only this file has them. */
     public static final String OMISSIONS_KEY = "omitted.txt";
 
+    /** A backup lists the URLs of its cluster's archives in this file, if it has any. */
+    public static final String ARCHIVES_KEY = "archives.txt";
+
     private static final ObjectMapper JSON =
             JsonMapper.builder().disable(MapperFeature.AUTO_DETECT_IS_GETTERS).build();
 
@@ -59,13 +63,25 @@ public record BaseManifest(
 
     /** Throws a {@link DamagedObjectException} if the manifest in {@code store} is missing or damaged. */
     public static BaseManifest readManifest(ObjectStore store) throws IOException {
+        return DamagedObjectException.confirmDamage(() -> readOnce(store));
+    }
+
+    private static BaseManifest readOnce(ObjectStore store) throws IOException {
         byte[] content =
                 store.readObject(KEY).orElseThrow(() -> new DamagedObjectException(store, KEY, "it does not exist"));
         Optional<byte[]> checksum = store.readObject(CHECKSUM_KEY);
         if (checksum.isPresent() && !Arrays.equals(checksum.get(), computeChecksum(content))) {
             throw new DamagedObjectException(store, KEY, "its SHA-256 differs from " + CHECKSUM_KEY);
         }
-        JsonNode manifest = JSON.readTree(content);
+        JsonNode manifest;
+        try {
+            manifest = JSON.readTree(content);
+        } catch (JsonProcessingException exception) {
+            throw new DamagedObjectException(store, KEY, "it is not JSON");
+        }
+        if (!manifest.has("formatVersion")) {
+            throw new DamagedObjectException(store, KEY, "it has no formatVersion");
+        }
         int version = manifest.path("formatVersion").asInt();
         if (version < 1 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException("%s has formatVersion=%d, but this release reads 1 to %d"

@@ -2,15 +2,18 @@ package dev.lattice.archive.format;
 
 import dev.lattice.archive.storage.ObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -38,6 +41,9 @@ public record Catalog(
         List<String> problems) {
     public static final String BASES_DIRECTORY = "bases";
     public static final String VALUES_DIRECTORY = "values";
+
+    /** A base copy whose time is further off was written while the cluster's clocks were wrong. */
+    public static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
 
     private static final String CLUSTER_PREFIX = "cluster-";
 
@@ -106,25 +112,41 @@ public record Catalog(
     /** An archiver may be writing, so each object is read before those that it refers to are listed. */
     public static Catalog readArchive(ObjectStore archive) throws IOException {
         ArchiveHead head = ArchiveHead.readHead(archive).orElse(null);
-        List<BaseManifest> manifests = new ArrayList<>();
         List<String> problems = new ArrayList<>();
+        List<BaseManifest> manifests = readManifests(archive, problems::add);
+        return new Catalog(archive, false, head, manifests, Segment.listSegments(archive, 0), problems);
+    }
+
+    /** Returns the intact manifests, newest first. {@code onProblem} receives one line for each damaged one. */
+    public static List<BaseManifest> readManifests(ObjectStore archive, Consumer<String> onProblem) throws IOException {
+        List<BaseManifest> manifests = new ArrayList<>();
+        Map<String, String> problemsByKey = new TreeMap<>();
         for (String key : archive.listKeys(BASES_DIRECTORY, "")) {
             if (key.endsWith("/" + BaseManifest.KEY)) {
                 try {
                     manifests.add(BaseManifest.readManifest(openBase(archive, key.split("/")[1])));
                 } catch (DamagedObjectException damage) {
-                    problems.add(damage.getMessage());
+                    problemsByKey.put(key, damage.getMessage());
                 }
             }
+        }
+        if (!problemsByKey.isEmpty()) {
+            // The others have expired since the first listing.
+            problemsByKey.keySet().retainAll(new HashSet<>(archive.listKeys(BASES_DIRECTORY, "")));
+            problemsByKey.values().forEach(onProblem);
         }
         manifests.sort(Comparator.comparingLong(BaseManifest::firstSequence)
                 .thenComparing(manifest -> Instant.parse(manifest.startedAt()))
                 .reversed());
-        return new Catalog(archive, false, head, manifests, Segment.listSegments(archive, 0), problems);
+        return manifests;
     }
 
     /** Returns the copies of each shard that has any, newest first. */
     public Map<Integer, List<Base>> groupBasesByShard() {
+        return groupBasesByShard(manifests);
+    }
+
+    public static Map<Integer, List<Base>> groupBasesByShard(List<BaseManifest> manifests) {
         return manifests.stream()
                 .flatMap(manifest -> manifest.shards().stream().map(copy -> new Base(manifest, copy)))
                 .collect(Collectors.groupingBy(base -> base.copy().shard()));
@@ -138,6 +160,11 @@ public record Catalog(
                         manifests.isEmpty() ? 0 : manifests.get(0).firstSequence() - 1)
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns the first segment that any base copy needs. */
+    public long findFirstSequence() {
+        return manifests.stream().mapToLong(this::findReplayStart).min().orElse(1);
     }
 
     /** Returns the first segment that can have entries after {@code manifest}. A concurrent archiver may have been ahead of its own. */

@@ -2,6 +2,7 @@ package dev.lattice.archive.format;
 
 import dev.lattice.log.LogEntry;
 import dev.lattice.protocol.LegalHold;
+import dev.lattice.sequencer.admin.LogPage;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.FreezeStamp;
 import dev.lattice.store.LogRecord;
@@ -15,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** What has happened to one shard's documents after the time of a restore, and matters to it. */
 public final class LaterChanges {
@@ -25,6 +27,24 @@ public final class LaterChanges {
     /** Returns whether {@link #addHead} uses {@code head}. */
     public static boolean isRelevant(DocumentHead head) {
         return head.deleted() || head.freeze() != null || head.hold().revision() > 0;
+    }
+
+    /** Visits the records of {@code page} after {@code afterIndex} that {@link #addRecord} uses, and decodes no other. */
+    public static void visitRecords(LogPage page, long afterIndex, Consumer<LogRecord> visitor) {
+        LogPage.visitEntries(page.entries(), entry -> {
+            if (entry.index() > afterIndex && LogRecord.isLifecycleChange(entry.payload())) {
+                visitor.accept(LogRecord.decode(entry.payload()));
+            }
+        });
+    }
+
+    /** Adds the holds of {@code other} that are not lifted. */
+    public void addActiveHolds(LaterChanges other) {
+        other.holdsById.forEach((documentId, hold) -> {
+            if (hold.isActive() && !other.deletedIds.contains(documentId)) {
+                addHold(documentId, hold);
+            }
+        });
     }
 
     public void addHead(String documentId, DocumentHead head) {

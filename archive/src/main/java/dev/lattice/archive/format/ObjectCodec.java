@@ -22,6 +22,10 @@ final class ObjectCodec {
 
     /** Throws a {@link DamagedObjectException} if the object is missing or damaged. */
     static <T> T readObject(ObjectStore store, String key, Function<ByteReader, T> readValue) throws IOException {
+        return DamagedObjectException.confirmDamage(() -> readOnce(store, key, readValue));
+    }
+
+    private static <T> T readOnce(ObjectStore store, String key, Function<ByteReader, T> readValue) throws IOException {
         byte[] frame =
                 store.readObject(key).orElseThrow(() -> new DamagedObjectException(store, key, "it does not exist"));
         try {

@@ -3,7 +3,9 @@ package dev.lattice.archive.format;
 import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.sequencer.admin.LogPage;
+import dev.lattice.store.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,8 @@ import java.util.regex.Pattern;
  * @param timeMillis every entry was committed before this time
  * @param revocations those that its archiver had not written yet
  * @param cursors of every shard, after {@code pages}
+ * @param previousChangeSequence no segment between that one and this one {@linkplain #hasLaterChanges has later changes}, so
+ *     their loss does not affect a restore to an earlier time
  */
 public record Segment(
         long sequence,
@@ -28,7 +32,8 @@ public record Segment(
         int featureLevel,
         List<StoredRevocation> revocations,
         List<ShardCursor> cursors,
-        List<LogPage> pages) {
+        List<LogPage> pages,
+        long previousChangeSequence) {
     public static final String DIRECTORY = "log";
 
     private static final int SEGMENTS_PER_DIRECTORY = 1000;
@@ -56,29 +61,46 @@ public record Segment(
 
     /** Throws a {@link DamagedObjectException} unless {@code key} holds an intact segment with its sequence. */
     public static Segment readSegment(ObjectStore store, String key) throws IOException {
-        Segment segment = ObjectCodec.readObject(
-                store,
-                key,
-                reader -> new Segment(
-                        reader.readVarint(),
-                        reader.readVarint(),
-                        reader.readVarint32(),
-                        reader.readList(
-                                item -> StoredRevocation.fromRevocation(Revocation.readFrom(item), item.readString())),
-                        reader.readList(ShardCursor::readFrom),
-                        reader.readList(LogPage::readFrom)));
+        Segment segment = ObjectCodec.readObject(store, key, Segment::readFrom);
         if (!key.startsWith(createKeyPrefix(segment.sequence))) {
             throw new DamagedObjectException(store, key, "it has sequence=" + segment.sequence);
         }
         return segment;
     }
 
-    public void writeSegment(ObjectStore store) throws IOException {
+    /** Release 0.5.0 did not write the last field. */
+    private static Segment readFrom(ByteReader reader) {
+        long sequence = reader.readVarint();
+        return new Segment(
+                sequence,
+                reader.readVarint(),
+                reader.readVarint32(),
+                reader.readList(item -> StoredRevocation.fromRevocation(Revocation.readFrom(item), item.readString())),
+                reader.readList(ShardCursor::readFrom),
+                reader.readList(LogPage::readFrom),
+                reader.hasRemaining() ? reader.readVarint() : sequence - 1);
+    }
+
+    /** Returns whether it has a deletion, hold, freeze or revocation, or skips entries that may have one. */
+    public boolean hasLaterChanges() {
+        List<LogRecord> records = new ArrayList<>();
+        pages.forEach(page -> LaterChanges.visitRecords(page, 0, records::add));
+        return !records.isEmpty()
+                || !revocations.isEmpty()
+                || cursors.stream().anyMatch(cursor -> cursor.startSequence() == sequence);
+    }
+
+    /** Returns the {@link #previousChangeSequence} of the next segment. */
+    public long findLastChangeSequence() {
+        return hasLaterChanges() ? sequence : previousChangeSequence;
+    }
+
+    public void writeSegment(ObjectStore store, UUID objectId) throws IOException {
         int expectedBytes = 64 * (1 + cursors.size())
                 + pages.stream().mapToInt(page -> page.entries().length).sum();
         ObjectCodec.writeObject(
                 store,
-                createKeyPrefix(sequence) + UUID.randomUUID() + ".zst",
+                createKeyPrefix(sequence) + objectId + ".zst",
                 expectedBytes,
                 writer -> writer.writeVarint(sequence)
                         .writeVarint(timeMillis)
@@ -88,6 +110,7 @@ public record Segment(
                             target.writeString(stored.requester());
                         })
                         .writeList(cursors, ShardCursor::write)
-                        .writeList(pages, (target, page) -> page.writeTo(target)));
+                        .writeList(pages, (target, page) -> page.writeTo(target))
+                        .writeVarint(previousChangeSequence));
     }
 }

@@ -44,7 +44,7 @@ public record ShardCursor(
         return recoveryEpoch == other.recoveryEpoch && index == other.index;
     }
 
-    /** Returns the cursor after {@code page}, which was requested at {@code requestMillis} for segment {@code sequence}. */
+    /** Returns the cursor after {@code page}, whose request arrived at {@code requestMillis} for segment {@code sequence}. */
     public ShardCursor addPage(LogPage page, long sequence, long requestMillis) {
         boolean isContiguous = page.recoveryEpoch() == recoveryEpoch && page.afterIndex() == index;
         return new ShardCursor(

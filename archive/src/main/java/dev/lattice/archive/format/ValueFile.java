@@ -1,5 +1,6 @@
 package dev.lattice.archive.format;
 
+import com.github.luben.zstd.ZstdIOException;
 import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -10,6 +11,7 @@ import dev.lattice.store.StoredDocument;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -53,13 +55,16 @@ public record ValueFile(String key, long byteCount, String sha256) {
 
     /** Throws a {@link DamagedObjectException} unless the file is as it was written. */
     public void verifyChecksum(ObjectStore store) throws IOException {
-        try (InputStream input = store.openObject(key)) {
-            if (!computeSha256(input).equals(sha256)) {
-                throw new DamagedObjectException(store, key, "expected sha256=" + sha256);
+        DamagedObjectException.confirmDamage(() -> {
+            try (InputStream input = store.openObject(key)) {
+                if (!computeSha256(input).equals(sha256)) {
+                    throw new DamagedObjectException(store, key, "expected sha256=" + sha256);
+                }
+                return true;
+            } catch (NoSuchFileException absent) {
+                throw new DamagedObjectException(store, key, "it does not exist");
             }
-        } catch (NoSuchFileException absent) {
-            throw new DamagedObjectException(store, key, "it does not exist");
-        }
+        });
     }
 
     /** Holds one value at a time in memory, also in format 1. */
@@ -74,6 +79,8 @@ public record ValueFile(String key, long byteCount, String sha256) {
                     visitor.visitValue(new DocumentValue(documentId, new KeyValue(readBytes(input), readBytes(input))));
                 }
             }
+        } catch (EOFException | ZstdIOException failure) {
+            throw new IOException("The read of " + store.getLocation(key) + " has ended early", failure);
         }
     }
 

@@ -11,11 +11,15 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.store.DocumentHead;
+import dev.lattice.store.DocumentValue;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -26,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /** Commits documents through their owners' logs, many to a request, for one thread. */
 final class DocumentWriter implements AutoCloseable {
@@ -33,10 +38,13 @@ final class DocumentWriter implements AutoCloseable {
     private static final int TARGET_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_PART_COUNT = 512;
 
+    /** Above this sum of all batches, the largest is sent. */
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
     private final ClusterAccess cluster;
     private final boolean isCompressing;
     private final Map<String, SequencerConnection> connections = new HashMap<>();
-    private final Map<Integer, Batch> batchesByShard = new HashMap<>();
+    private final Map<String, Batch> batchesByOwner = new HashMap<>();
 
     /** The IDs whose owners had the whole document, from an earlier run. */
     private final Set<String> presentIds = new HashSet<>();
@@ -57,9 +65,17 @@ final class DocumentWriter implements AutoCloseable {
 
     /** Writes {@code document} under {@code documentId}. Its last part may wait for {@link #flushBatches}. */
     void writeDocument(String documentId, StoredDocument document) throws IOException, InterruptedException {
-        int shard = ClusterConfig.getShard(documentId, cluster.getConfig().shardCount());
-        long nonce = document.readHead().nonce();
+        DocumentHead head = document.readHead();
+        long nonce = head.nonce();
         List<KeyValue> values = new ArrayList<>();
+        // A hold or a freeze must also protect a partial restore from deletion, so the first part repeats the head.
+        if (head.hold().isActive() || head.freeze() != null) {
+            document.streamValues()
+                    .filter(value ->
+                            new DocumentValue(documentId, value).decodeHead().isPresent())
+                    .findFirst()
+                    .ifPresent(values::add);
+        }
         long partBytes = 0;
         for (Iterator<KeyValue> iterator = document.streamValues().iterator(); iterator.hasNext(); ) {
             KeyValue value = isCompressing ? StoredDocument.compressValue(iterator.next()) : iterator.next();
@@ -67,7 +83,8 @@ final class DocumentWriter implements AutoCloseable {
             partBytes += value.key().length + (long) value.value().length;
             boolean isLast = !iterator.hasNext();
             if (isLast || partBytes >= TARGET_PART_BYTES) {
-                Batch batch = batchesByShard.computeIfAbsent(shard, unused -> new Batch());
+                String owner = cluster.getOwner(getShard(documentId));
+                Batch batch = batchesByOwner.computeIfAbsent(owner, unused -> new Batch());
                 byte[] part = new LogRecord.Restoration(documentId, isLast, values).encode();
                 batch.partsById.put(documentId, new AdminRequest.RestorePart(nonce, part));
                 batch.byteCount += part.length;
@@ -77,7 +94,15 @@ final class DocumentWriter implements AutoCloseable {
                 if (!isLast
                         || batch.byteCount >= TARGET_BATCH_BYTES
                         || batch.partsById.size() == MAX_BATCH_PART_COUNT) {
-                    commitBatch(shard);
+                    commitBatch(owner);
+                } else if (batchesByOwner.values().stream()
+                                .mapToLong(each -> each.byteCount)
+                                .sum()
+                        > MAX_BUFFERED_BYTES) {
+                    commitBatch(Collections.max(
+                                    batchesByOwner.entrySet(),
+                                    Comparator.comparingLong(each -> each.getValue().byteCount))
+                            .getKey());
                 }
                 if (presentIds.contains(documentId) || takenIds.contains(documentId)) {
                     return;
@@ -87,8 +112,8 @@ final class DocumentWriter implements AutoCloseable {
     }
 
     void flushBatches() throws IOException, InterruptedException {
-        for (int shard : List.copyOf(batchesByShard.keySet())) {
-            commitBatch(shard);
+        for (String owner : List.copyOf(batchesByOwner.keySet())) {
+            commitBatch(owner);
         }
     }
 
@@ -106,29 +131,49 @@ final class DocumentWriter implements AutoCloseable {
         connections.clear();
     }
 
-    private void commitBatch(int shard) throws IOException, InterruptedException {
-        Batch batch = Objects.requireNonNull(batchesByShard.remove(shard));
+    private int getShard(String documentId) {
+        return ClusterConfig.getShard(documentId, cluster.getConfig().shardCount());
+    }
+
+    private void commitBatch(String owner) throws IOException, InterruptedException {
+        Map<String, AdminRequest.RestorePart> partsById =
+                Objects.requireNonNull(batchesByOwner.remove(owner)).partsById;
         var isRetry = new AtomicBoolean();
         ShardTask<Boolean> sendBatch = unused -> {
             // An owner with a full backlog would receive the whole batch in vain, so a retry first offers one part.
-            if (isRetry.getAndSet(true) && batch.partsById.size() > 1) {
-                sendParts(shard, batch.partsById, 1);
+            if (isRetry.getAndSet(true) && partsById.size() > 1) {
+                sendParts(partsById, 1);
             }
-            sendParts(shard, batch.partsById, batch.partsById.size());
+            // Some of its shards may have moved.
+            while (!partsById.isEmpty()) {
+                sendParts(partsById, partsById.size());
+            }
             return true;
         };
-        cluster.retryTask(sendBatch).processShard(shard);
+        cluster.retryTask(sendBatch)
+                .processShard(getShard(partsById.keySet().iterator().next()));
     }
 
-    /** Sends the first parts, removes those that need no further attempt, and throws a {@link RetryableException} for any other. */
-    private void sendParts(int shard, Map<String, AdminRequest.RestorePart> partsById, int partCount)
+    /**
+     * Sends parts to the owner of the first, removes those that need no further attempt, and throws a {@link RetryableException}
+     * for any other.
+     */
+    private void sendParts(Map<String, AdminRequest.RestorePart> partsById, int maxPartCount)
             throws InterruptedException {
-        SequencerConnection owner = connections.computeIfAbsent(cluster.getOwner(shard), cluster::connectToNode);
-        List<String> documentIds = List.copyOf(partsById.keySet());
+        int initialCount = partsById.size();
+        Map.Entry<String, List<String>> firstGroup = partsById.keySet().stream()
+                .limit(maxPartCount)
+                .collect(Collectors.groupingBy(
+                        documentId -> cluster.getOwner(getShard(documentId)), LinkedHashMap::new, Collectors.toList()))
+                .entrySet()
+                .iterator()
+                .next();
+        SequencerConnection owner = connections.computeIfAbsent(firstGroup.getKey(), cluster::connectToNode);
+        List<String> documentIds = firstGroup.getValue();
         List<ByteReader> answers;
         try {
             answers = owner.sendRequest(new AdminRequest.RestoreParts(
-                            List.copyOf(partsById.values()).subList(0, partCount)))
+                            documentIds.stream().map(partsById::get).toList()))
                     .readList(ByteReader::readDelimited);
         } catch (RetryableException failure) {
             close();
@@ -153,7 +198,7 @@ final class DocumentWriter implements AutoCloseable {
             partsById.remove(documentId);
         }
         if (retryReason != null) {
-            throw new RetryableException(retryReason, Duration.ZERO, partsById.size() < documentIds.size());
+            throw new RetryableException(retryReason, Duration.ZERO, partsById.size() < initialCount);
         }
     }
 }

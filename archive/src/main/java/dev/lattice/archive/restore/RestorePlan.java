@@ -6,14 +6,21 @@ import dev.lattice.archive.format.ArchiveHead;
 import dev.lattice.archive.format.BaseManifest;
 import dev.lattice.archive.format.Catalog;
 import dev.lattice.archive.format.DamagedObjectException;
+import dev.lattice.archive.format.LaterChanges;
 import dev.lattice.archive.format.Segment;
 import dev.lattice.archive.format.ValueFile;
+import dev.lattice.archive.storage.ObjectStore;
+import dev.lattice.log.LogEntry;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.sequencer.admin.LogPage;
+import dev.lattice.store.LogRecord;
+import dev.lattice.store.RecordTimes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,16 +28,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,22 +50,32 @@ public final class RestorePlan implements AutoCloseable {
     private static final int MAX_BUFFERED_BYTES = 16 << 20;
     private static final int MAX_LISTED_PROBLEM_COUNT = 10;
 
-    /** {@code newestBase} is the newest copy with intact heads, which shows the deletions up to its time. */
-    private record PlannedShard(ShardLog log, Catalog.Base newestBase) {}
+    /** A record can be committed, and so archived, this long after its time. */
+    private static final long MAX_COMMIT_DELAY_MILLIS = 5_000;
 
     private final Catalog catalog;
     private final long targetMillis;
     private final List<Integer> selectedShards;
+    private final boolean allowsIncomplete;
     private final SpillFile spillFile = new SpillFile();
-    private final NavigableMap<Integer, PlannedShard> plannedShards = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Integer, ShardLog> logsByShard = new ConcurrentSkipListMap<>();
+    private final LaterChangeScan laterChanges;
+
+    /** For a backup, the changes in the archives of its cluster. */
+    private final List<LaterChangeScan> archivedChanges = new ArrayList<>();
+
     private final Set<String> problems = Collections.synchronizedSet(new LinkedHashSet<>());
-    private final Set<StoredRevocation> revocations = new LinkedHashSet<>();
     private int featureLevel;
 
-    private RestorePlan(Catalog catalog, long targetMillis, List<Integer> selectedShards) {
+    /** Whether any shard has shown a record from well after the target. */
+    private boolean hasPassedTarget;
+
+    private RestorePlan(Catalog catalog, long targetMillis, List<Integer> selectedShards, boolean allowsIncomplete) {
         this.catalog = catalog;
         this.targetMillis = targetMillis;
         this.selectedShards = selectedShards;
+        this.allowsIncomplete = allowsIncomplete;
+        this.laterChanges = new LaterChangeScan(catalog);
         problems.addAll(catalog.problems());
     }
 
@@ -89,11 +105,15 @@ public final class RestorePlan implements AutoCloseable {
         List<Integer> shards = documentId == null
                 ? IntStream.range(0, shardCount).boxed().toList()
                 : List.of(ClusterConfig.getShard(documentId, shardCount));
-        var plan = new RestorePlan(catalog, targetMillis, shards);
+        var plan = new RestorePlan(catalog, targetMillis, shards, allowsIncomplete);
         try {
             plan.collectData(tasks);
             if (!allowsIncomplete && plan.countIncompleteShards() > 0) {
                 throw new IllegalArgumentException(plan.describeFailure(tasks));
+            }
+            // A running cluster knows the later changes of a document that it has not lost.
+            if (documentId == null) {
+                plan.requireLaterChanges();
             }
             return plan;
         } catch (IOException | InterruptedException | RuntimeException exception) {
@@ -122,7 +142,42 @@ public final class RestorePlan implements AutoCloseable {
 
     /** Returns all revocations up to the end of the archive. */
     public List<StoredRevocation> listRevocations() {
-        return List.copyOf(revocations);
+        return Stream.concat(Stream.of(laterChanges), archivedChanges.stream())
+                .flatMap(scan -> scan.listRevocations().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether the source may lack a deletion, hold or revocation from before its end. */
+    public boolean lacksLaterChanges() {
+        return laterChanges.hasLostSegmentWithChanges() || (targetMillis != LATEST && laterChanges.hasGap());
+    }
+
+    /** Throws an {@link IllegalArgumentException} if the plan {@link #lacksLaterChanges}, unless it may be incomplete. */
+    void requireLaterChanges() {
+        if (!allowsIncomplete && lacksLaterChanges()) {
+            throw new IllegalArgumentException(
+                    "%s%s lacks a part of its log that may have deletions, holds or revocations. With --allow-incomplete, it is restored without them."
+                            .formatted(
+                                    formatProblems(listProblems()),
+                                    catalog.store().getLocation("")));
+        }
+    }
+
+    /** Adds the holds and revocations up to the end of the archives that a backup names. One that cannot be read is a problem. */
+    public void addArchivedChanges(ShardTaskRunner tasks) throws IOException, InterruptedException {
+        byte[] urls = catalog.isBackup()
+                ? catalog.store().readObject(BaseManifest.ARCHIVES_KEY).orElse(new byte[0])
+                : new byte[0];
+        for (String url : new String(urls, StandardCharsets.UTF_8).lines().toList()) {
+            try {
+                archivedChanges.add(scanArchive(Catalog.readArchive(ObjectStore.open(url)), tasks));
+            } catch (IOException | IllegalArgumentException failure) {
+                problems.add(
+                        "Repeat the holds and revocations since the backup, because the archive %s cannot be read: %s"
+                                .formatted(url, failure.getMessage()));
+            }
+        }
     }
 
     /** Returns one line for each damaged or missing object that this plan has met. */
@@ -132,15 +187,15 @@ public final class RestorePlan implements AutoCloseable {
 
     /** Returns the time before which the plan has every edit of the shards that have a base copy. */
     public Instant getCompleteTime() {
-        return Instant.ofEpochMilli(plannedShards.values().stream()
-                .mapToLong(shard -> shard.log().getCompleteMillis())
+        return Instant.ofEpochMilli(logsByShard.values().stream()
+                .mapToLong(ShardLog::getCompleteMillis)
                 .reduce(targetMillis, Math::min));
     }
 
     public long countIncompleteShards() {
         return selectedShards.stream()
-                .map(plannedShards::get)
-                .filter(shard -> shard == null || shard.log().isIncomplete())
+                .map(logsByShard::get)
+                .filter(log -> log == null || log.isIncomplete())
                 .count();
     }
 
@@ -150,12 +205,11 @@ public final class RestorePlan implements AutoCloseable {
             return catalog.manifests().get(0).backupId();
         }
         var inputs = new ByteWriter().writeInt64(getClusterId()).writeInt64(targetMillis);
-        plannedShards
+        logsByShard
                 .values()
-                .forEach(shard -> inputs.writeList(
-                                shard.log().getBase().copy().files(),
-                                (writer, file) -> writer.writeString(file.sha256()))
-                        .writeVarint(shard.log().getIndex()));
+                .forEach(log -> inputs.writeList(
+                                log.getBase().copy().files(), (writer, file) -> writer.writeString(file.sha256()))
+                        .writeVarint(log.getLastKeptIndex()));
         return UUID.nameUUIDFromBytes(inputs.toByteArray()).toString();
     }
 
@@ -167,14 +221,16 @@ public final class RestorePlan implements AutoCloseable {
     /** Visits the selected documents of the plan's shard number {@code index}. Call it once for each. */
     public ShardReplay.Result replayShard(int index, Predicate<String> isSelected, ShardReplay.DocumentVisitor visitor)
             throws IOException, InterruptedException {
-        PlannedShard shard = plannedShards.get(selectedShards.get(index));
-        if (shard == null) {
+        int shard = selectedShards.get(index);
+        ShardLog log = logsByShard.get(shard);
+        if (log == null) {
             return new ShardReplay.Result(0, List.of(), List.of());
         }
-        List<ValueFile> headFiles = shard.newestBase() == shard.log().getBase()
-                ? List.of()
-                : shard.newestBase().copy().headFiles();
-        return ShardReplay.replayShard(catalog.store(), shard.log(), headFiles, isSelected, visitor);
+        LaterChanges changes = laterChanges.readChanges(shard);
+        for (LaterChangeScan scan : archivedChanges) {
+            changes.addActiveHolds(scan.readChanges(shard));
+        }
+        return ShardReplay.replayShard(catalog.store(), log, changes, isSelected, visitor);
     }
 
     @Override
@@ -188,47 +244,101 @@ public final class RestorePlan implements AutoCloseable {
             selectBase(basesByShard.getOrDefault(selectedShards.get(index), List.of()));
             return true;
         });
-        BaseManifest newestManifest = catalog.manifests().get(0);
-        revocations.addAll(newestManifest.revocations());
-        featureLevel = newestManifest.featureLevel();
-        long laterChangesStart = findReplayStart(PlannedShard::newestBase);
+        featureLevel = catalog.manifests().get(0).featureLevel();
+        long laterChangesStart = laterChanges.findFirstSequence();
         SegmentScan.visitSegments(
                 catalog,
                 tasks,
-                findReplayStart(shard -> shard.log().getBase()),
-                sequence -> sequence >= laterChangesStart
-                        || !plannedShards.values().stream()
-                                .allMatch(shard -> shard.log().hasReachedTarget()),
-                this::addStep);
+                logsByShard.values().stream()
+                        .mapToLong(log -> catalog.findReplayStart(log.getBase().manifest()))
+                        .reduce(laterChangesStart, Math::min),
+                sequence -> sequence >= laterChangesStart || needsEntries(),
+                step -> {
+                    addStep(step);
+                    if (step.sequence() >= laterChangesStart) {
+                        laterChanges.addStep(step);
+                    }
+                });
         ArchiveHead head = catalog.head();
         if (head != null) {
-            plannedShards.values().forEach(shard -> shard.log().extendCompleteTime(head.completeMillis()));
+            logsByShard.values().forEach(log -> log.extendCompleteTime(head.completeMillis()));
         } else if (!catalog.isBackup()) {
             problems.add(catalog.store().getLocation(ArchiveHead.KEY)
                     + " is missing or damaged, so a loss of the last segments cannot be detected");
         }
     }
 
+    /** The cursors of release 0.5.0 have the times of the archiver's clock, so a record must confirm them. */
+    private boolean needsEntries() {
+        return !logsByShard.values().stream()
+                .allMatch(log -> log.isFinished() || (hasPassedTarget && log.hasReachedTarget()));
+    }
+
     private void selectBase(List<Catalog.Base> bases) throws IOException {
-        Catalog.Base newestBase = null;
         for (Catalog.Base base : bases) {
-            if (newestBase == null && areIntact(base.copy().headFiles())) {
-                newestBase = base;
-            }
             if (base.copy().finishedMillis() <= targetMillis
-                    && areIntact(base.copy().files())) {
-                var log = new ShardLog(base, targetMillis, spillFile, MAX_BUFFERED_BYTES / selectedShards.size());
-                plannedShards.put(
-                        base.copy().shard(), new PlannedShard(log, Objects.requireNonNullElse(newestBase, base)));
+                    && !isBackdated(base, bases)
+                    && areIntact(catalog, base.copy().files())) {
+                logsByShard.put(
+                        base.copy().shard(),
+                        new ShardLog(base, targetMillis, spillFile, MAX_BUFFERED_BYTES / selectedShards.size()));
+                if (!addNewestHeads(catalog, bases.subList(0, bases.indexOf(base)), laterChanges)) {
+                    laterChanges.addShard(base, List.of());
+                }
                 return;
             }
         }
     }
 
-    private boolean areIntact(List<ValueFile> files) throws IOException {
+    /** Returns whether {@code base} has ended long before an older copy began, as after a backward step of the cluster's clocks. */
+    private boolean isBackdated(Catalog.Base base, List<Catalog.Base> bases) {
+        ArchiveHead head = catalog.head();
+        long errorMillis = Catalog.MAX_CLOCK_ERROR.toMillis();
+        return bases.stream()
+                .filter(older ->
+                        older.manifest().firstSequence() < base.manifest().firstSequence())
+                .mapToLong(older -> Instant.parse(older.manifest().startedAt()).toEpochMilli())
+                // A copy from after the archive's end has the wrong time itself.
+                .filter(startMillis -> head != null && startMillis <= head.writtenMillis())
+                .anyMatch(startMillis ->
+                        startMillis > targetMillis && startMillis - base.copy().finishedMillis() > errorMillis);
+    }
+
+    /** Returns whether one of {@code bases} has intact heads. */
+    private boolean addNewestHeads(Catalog source, List<Catalog.Base> bases, LaterChangeScan scan) throws IOException {
+        for (Catalog.Base base : bases) {
+            if (areIntact(source, base.copy().headFiles())) {
+                scan.addShard(base, base.copy().headFiles());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private LaterChangeScan scanArchive(Catalog archive, ShardTaskRunner tasks)
+            throws IOException, InterruptedException {
+        if (archive.manifests().isEmpty() || archive.manifests().get(0).clusterId() != getClusterId()) {
+            throw new IllegalArgumentException("it has no base copy of clusterId=" + getClusterId());
+        }
+        var scan = new LaterChangeScan(archive);
+        Map<Integer, List<Catalog.Base>> basesByShard = archive.groupBasesByShard();
+        List<Boolean> hasHeads = tasks.processShards(
+                "Checking the archive",
+                selectedShards.size(),
+                index ->
+                        addNewestHeads(archive, basesByShard.getOrDefault(selectedShards.get(index), List.of()), scan));
+        SegmentScan.visitSegments(archive, tasks, scan.findFirstSequence(), sequence -> true, scan::addStep);
+        if (hasHeads.contains(false) || scan.hasGap() || scan.hasLostSegmentWithChanges()) {
+            problems.add("Repeat the holds and revocations since the backup, because %s lacks a part of its log"
+                    .formatted(archive.store().getLocation("")));
+        }
+        return scan;
+    }
+
+    private boolean areIntact(Catalog source, List<ValueFile> files) throws IOException {
         try {
             for (ValueFile file : files) {
-                file.verifyChecksum(catalog.store());
+                file.verifyChecksum(source.store());
             }
             return true;
         } catch (DamagedObjectException damage) {
@@ -237,41 +347,45 @@ public final class RestorePlan implements AutoCloseable {
         }
     }
 
-    private long findReplayStart(Function<PlannedShard, Catalog.Base> getBase) {
-        return plannedShards.values().stream()
-                .mapToLong(shard -> catalog.findReplayStart(getBase.apply(shard).manifest()))
-                .reduce(catalog.findReplayStart(catalog.manifests().get(0)), Math::min);
-    }
-
     private void addStep(SegmentScan.Step step) {
         problems.addAll(step.problems());
-        if (step.segments().isEmpty()) {
-            plannedShards.values().forEach(shard -> shard.log().addLostSegment(step.sequence()));
-        }
         for (Segment segment : step.segments()) {
             featureLevel = Math.max(featureLevel, segment.featureLevel());
-            if (step.sequence() >= catalog.manifests().get(0).firstSequence()) {
-                revocations.addAll(segment.revocations());
-            }
             Map<Integer, LogPage> pages = new HashMap<>();
             segment.pages().forEach(page -> pages.put(page.shard(), page));
-            plannedShards.forEach((shard, planned) -> planned.log().addSegment(segment, pages.get(shard)));
+            logsByShard.forEach((shard, log) -> log.addSegment(segment, pages.get(shard)));
+            if (!hasPassedTarget && logsByShard.values().stream().allMatch(ShardLog::hasReachedTarget)) {
+                segment.pages().forEach(page -> LogPage.visitEntries(page.entries(), this::checkRecordTime));
+            }
         }
+        // Of two segments with one sequence, the head may describe the lost one.
+        if (!step.problems().isEmpty()) {
+            logsByShard.values().forEach(log -> log.addLostSegment(step.sequence()));
+        }
+    }
+
+    private void checkRecordTime(LogEntry entry) {
+        RecordTimes.findTimeMillis(LogRecord.decode(entry.payload()), entry.payload())
+                .ifPresent(timeMillis -> hasPassedTarget |= timeMillis - MAX_COMMIT_DELAY_MILLIS > targetMillis);
     }
 
     private String describeFailure(ShardTaskRunner tasks) throws IOException, InterruptedException {
         String target = targetMillis == LATEST
                 ? "its end"
                 : Instant.ofEpochMilli(targetMillis).toString();
-        String advice = findRestorableTime(tasks)
-                .map(time -> "It can be restored up to %s: pass --time %s.".formatted(time, time))
+        String advice = describeRestorableTime(tasks)
                 .or(() -> findEarliestTime(catalog)
                         .filter(time -> time.toEpochMilli() > targetMillis)
                         .map(time -> "Its earliest time is " + time + "."))
                 .orElse("It cannot be restored to an earlier time either.");
+        Stream<String> undatedChanges = logsByShard.values().stream()
+                .flatMap(log -> log.findUndatedChange().stream())
+                .map(change -> "A comment, name or mark of document %s has changed after %s, in a record without a time"
+                        .formatted(change.documentId(), Instant.ofEpochMilli(change.afterMillis())));
         return "%s%s cannot be restored to %s, because it lacks data of %d shards. %s With --allow-incomplete, each shard is restored as far as possible."
                 .formatted(
-                        formatProblems(listProblems()),
+                        formatProblems(Stream.concat(listProblems().stream(), undatedChanges)
+                                .toList()),
                         catalog.store().getLocation(""),
                         target,
                         countIncompleteShards(),
@@ -279,13 +393,17 @@ public final class RestorePlan implements AutoCloseable {
     }
 
     /** An earlier time can need earlier base copies, which may have other gaps, so this tries each answer. */
-    private Optional<Instant> findRestorableTime(ShardTaskRunner tasks) throws IOException, InterruptedException {
+    private Optional<String> describeRestorableTime(ShardTaskRunner tasks) throws IOException, InterruptedException {
         OptionalLong limitMillis = findGapStartMillis();
         while (limitMillis.isPresent()) {
-            try (var plan = new RestorePlan(catalog, limitMillis.getAsLong(), selectedShards)) {
+            try (var plan = new RestorePlan(catalog, limitMillis.getAsLong(), selectedShards, false)) {
                 plan.collectData(tasks);
                 if (plan.countIncompleteShards() == 0) {
-                    return Optional.of(Instant.ofEpochMilli(limitMillis.getAsLong()));
+                    Instant time = Instant.ofEpochMilli(limitMillis.getAsLong());
+                    return Optional.of("It can be restored up to %s: pass --time %s.".formatted(time, time)
+                            + (plan.lacksLaterChanges()
+                                    ? " That also needs --allow-incomplete, since later deletions, holds or revocations may be lost."
+                                    : ""));
                 }
                 limitMillis = plan.findGapStartMillis();
             }
@@ -295,7 +413,7 @@ public final class RestorePlan implements AutoCloseable {
 
     /** Returns nothing if a shard has no base copy. */
     private OptionalLong findGapStartMillis() {
-        return plannedShards.size() < selectedShards.size()
+        return logsByShard.size() < selectedShards.size()
                 ? OptionalLong.empty()
                 : OptionalLong.of(getCompleteTime().toEpochMilli());
     }

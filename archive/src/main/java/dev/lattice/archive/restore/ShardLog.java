@@ -3,15 +3,16 @@ package dev.lattice.archive.restore;
 import dev.lattice.archive.cluster.SpillFile;
 import dev.lattice.archive.format.Catalog;
 import dev.lattice.archive.format.Compression;
-import dev.lattice.archive.format.LaterChanges;
 import dev.lattice.archive.format.Segment;
 import dev.lattice.archive.format.ShardCursor;
 import dev.lattice.log.LogEntry;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.sequencer.admin.LogPage;
 import dev.lattice.store.LogRecord;
+import dev.lattice.store.RecordTimes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,20 +24,31 @@ final class ShardLog {
     private final long targetMillis;
     private final SpillFile spillFile;
     private final int maxBufferBytes;
-    private final LaterChanges laterChanges = new LaterChanges();
     private final List<Supplier<byte[]>> blocks = new ArrayList<>();
     private ByteWriter buffer = new ByteWriter();
 
     /** Records without a time, which are kept if a later record or the segment shows that they precede the target. */
     private final List<LogEntry> undatedEntries = new ArrayList<>();
 
+    /** The first of those that users can see, if it may precede the target. */
+    private @Nullable UndatedChange undatedChange;
+
     private long index;
+    private long lastKeptIndex;
+    private long lastRecordMillis;
     private long completeMillis;
 
     /** The highest index that any segment has shown, which a later recovery epoch exceeds. */
     private long furthestIndex;
 
+    /** Whether a segment is lost, and no later one has shown that it had no entry of this shard. */
     private boolean isInterrupted;
+
+    /** Whether a record from after the target has ended the collection. */
+    private boolean isFinished;
+
+    /** A change of {@code documentId} that was committed after {@code afterMillis}. */
+    record UndatedChange(String documentId, long afterMillis) {}
 
     /** {@code targetMillis} is {@link RestorePlan#LATEST} or a time. */
     ShardLog(Catalog.Base base, long targetMillis, SpillFile spillFile, int maxBufferBytes) {
@@ -45,6 +57,7 @@ final class ShardLog {
         this.spillFile = spillFile;
         this.maxBufferBytes = maxBufferBytes;
         this.index = base.copy().computeMinIndex();
+        this.lastKeptIndex = index;
         this.completeMillis = base.copy().cursor().completeMillis();
     }
 
@@ -52,53 +65,57 @@ final class ShardLog {
         return base;
     }
 
-    LaterChanges getLaterChanges() {
-        return laterChanges;
-    }
-
-    long getIndex() {
-        return index;
+    long getLastKeptIndex() {
+        return lastKeptIndex;
     }
 
     /** Returns the time before which no entry is missing. */
     long getCompleteMillis() {
-        return completeMillis;
+        return undatedChange == null ? completeMillis : Math.min(completeMillis, undatedChange.afterMillis());
     }
 
+    Optional<UndatedChange> findUndatedChange() {
+        return Optional.ofNullable(undatedChange);
+    }
+
+    /** Returns whether the cursors say that every entry up to the target was read. The records' own times have precedence. */
     boolean hasReachedTarget() {
         return completeMillis >= targetMillis;
     }
 
-    /** Returns whether entries that a restore to the target needs are missing. */
+    boolean isFinished() {
+        return isFinished;
+    }
+
+    /** Returns whether entries that a restore to the target needs are missing, or may be. */
     boolean isIncomplete() {
-        return targetMillis == RestorePlan.LATEST ? hasGap() : !hasReachedTarget();
+        return targetMillis == RestorePlan.LATEST ? hasGap() : getCompleteMillis() < targetMillis;
     }
 
     /** Adds what {@code segment} says about this shard. {@code page} is null if the shard has not changed. */
     void addSegment(Segment segment, @Nullable LogPage page) {
         ShardCursor cursor = segment.cursors().get(base.copy().shard());
         long recoveryEpoch = base.copy().cursor().recoveryEpoch();
-        if (!cursor.isKnown() || cursor.recoveryEpoch() < recoveryEpoch) {
+        if (isFinished || !cursor.isKnown() || cursor.recoveryEpoch() < recoveryEpoch) {
             return;
         }
         furthestIndex =
                 Math.max(furthestIndex, cursor.recoveryEpoch() > recoveryEpoch ? Long.MAX_VALUE : cursor.index());
-        boolean isContiguous =
-                cursor.recoveryEpoch() == recoveryEpoch && (page == null ? cursor.index() : page.afterIndex()) <= index;
-        if (!isContiguous || isInterrupted || hasReachedTarget()) {
-            if (page != null) {
-                LogPage.visitEntries(
-                        page.entries(), entry -> laterChanges.addRecord(LogRecord.decode(entry.payload())));
-            }
+        if (cursor.recoveryEpoch() != recoveryEpoch || (page == null ? cursor.index() : page.afterIndex()) > index) {
             return;
         }
-        if (page != null && segment.timeMillis() <= targetMillis && undatedEntries.isEmpty()) {
-            // The scan starts at the oldest base copy of any shard, so this one may already reflect the page.
-            if (cursor.index() > index) {
+        isInterrupted = false;
+        // The scan starts at the oldest base copy of any shard, so this one may already reflect the page.
+        if (page != null && cursor.index() > index) {
+            if (targetMillis == RestorePlan.LATEST) {
                 buffer.writeRaw(page.entries());
+                lastKeptIndex = cursor.index();
+            } else {
+                LogPage.visitEntries(page.entries(), this::addEntryByTime);
             }
-        } else if (page != null) {
-            LogPage.visitEntries(page.entries(), this::addEntryByTime);
+        }
+        if (!isFinished && cursor.index() >= index && segment.timeMillis() <= targetMillis) {
+            keepUndatedEntries();
         }
         if (buffer.size() >= maxBufferBytes) {
             blocks.add(spillFile.storeValue(Compression.compress(buffer)));
@@ -108,7 +125,7 @@ final class ShardLog {
         completeMillis = Math.max(completeMillis, cursor.completeMillis());
     }
 
-    /** Records that the segment with {@code sequence} cannot be read. */
+    /** Records that a segment with {@code sequence} cannot be read. */
     void addLostSegment(long sequence) {
         isInterrupted |= sequence >= base.manifest().firstSequence();
     }
@@ -138,28 +155,33 @@ final class ShardLog {
     }
 
     private void addEntryByTime(LogEntry entry) {
-        LogRecord record = LogRecord.decode(entry.payload());
-        laterChanges.addRecord(record);
-        if (hasReachedTarget()) {
+        if (isFinished || entry.index() <= index) {
             return;
         }
+        LogRecord record = LogRecord.decode(entry.payload());
+        OptionalLong timeMillis = RecordTimes.findTimeMillis(record, entry.payload());
         undatedEntries.add(entry);
-        findTimeMillis(record).ifPresent(timeMillis -> {
-            if (timeMillis <= targetMillis) {
-                undatedEntries.forEach(earlier -> LogPage.writeEntry(buffer, earlier));
-            } else {
-                completeMillis = targetMillis;
+        if (timeMillis.isEmpty()) {
+            long afterMillis = Math.max(completeMillis, lastRecordMillis);
+            if (undatedChange == null && afterMillis < targetMillis && RecordTimes.isVisibleChange(record)) {
+                undatedChange = new UndatedChange(record.documentId(), afterMillis);
             }
+        } else if (timeMillis.getAsLong() <= targetMillis) {
+            lastRecordMillis = timeMillis.getAsLong();
+            keepUndatedEntries();
+        } else {
+            isFinished = true;
+            completeMillis = Math.max(completeMillis, targetMillis);
             undatedEntries.clear();
-        });
+        }
     }
 
-    private static OptionalLong findTimeMillis(LogRecord record) {
-        if (record instanceof LogRecord.Numbered numbered) {
-            return OptionalLong.of(numbered.decodeHeader().timeMillis());
+    private void keepUndatedEntries() {
+        for (LogEntry entry : undatedEntries) {
+            LogPage.writeEntry(buffer, entry);
+            lastKeptIndex = entry.index();
         }
-        return record instanceof LogRecord.Freeze freeze
-                ? OptionalLong.of(freeze.stamp().timeMillis())
-                : OptionalLong.empty();
+        undatedEntries.clear();
+        undatedChange = null;
     }
 }

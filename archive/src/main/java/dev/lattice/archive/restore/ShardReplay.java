@@ -1,6 +1,7 @@
 package dev.lattice.archive.restore;
 
 import dev.lattice.archive.cluster.SpillFile;
+import dev.lattice.archive.format.LaterChanges;
 import dev.lattice.archive.format.ShardCopy;
 import dev.lattice.archive.format.ValueFile;
 import dev.lattice.archive.storage.ObjectStore;
@@ -41,6 +42,7 @@ public final class ShardReplay {
     }
 
     private final ShardLog log;
+    private final LaterChanges laterChanges;
     private final DocumentVisitor visitor;
     private final DocumentEntries entries = new DocumentEntries();
     private final List<String> lostFreezes = new ArrayList<>();
@@ -49,38 +51,32 @@ public final class ShardReplay {
     private @Nullable StoredDocument document;
     private SpillFile spillFile = new SpillFile();
 
-    private ShardReplay(ShardLog log, DocumentVisitor visitor) {
+    private ShardReplay(ShardLog log, LaterChanges laterChanges, DocumentVisitor visitor) {
+        this.laterChanges = laterChanges;
         this.log = log;
         this.visitor = visitor;
     }
 
-    /** {@code headFiles} are those of the shard's newest copy, if that is later than the base of {@code log}. */
     static Result replayShard(
             ObjectStore store,
             ShardLog log,
-            List<ValueFile> headFiles,
+            LaterChanges laterChanges,
             Predicate<String> isSelected,
             DocumentVisitor visitor)
             throws IOException, InterruptedException {
-        var replay = new ShardReplay(log, visitor);
+        var replay = new ShardReplay(log, laterChanges, visitor);
         try {
-            return replay.replayDocuments(store, headFiles, isSelected);
+            return replay.replayDocuments(store, isSelected);
         } finally {
             replay.entries.close();
             replay.spillFile.close();
         }
     }
 
-    private Result replayDocuments(ObjectStore store, List<ValueFile> headFiles, Predicate<String> isSelected)
+    private Result replayDocuments(ObjectStore store, Predicate<String> isSelected)
             throws IOException, InterruptedException {
         ShardCopy copy = log.getBase().copy();
-        for (ValueFile file : headFiles) {
-            file.readValues(
-                    store,
-                    value -> log.getLaterChanges()
-                            .addHead(value.documentId(), value.decodeHead().orElseThrow()));
-        }
-        log.getLaterChanges().listDocumentIds().stream().filter(isSelected).forEach(entries::addDocumentId);
+        laterChanges.listDocumentIds().stream().filter(isSelected).forEach(entries::addDocumentId);
         log.visitEntries(entry -> {
             String documentId = LogRecord.decode(entry.payload()).documentId();
             if (isSelected.test(documentId) && entry.index() > copy.findIndex(documentId)) {
@@ -129,7 +125,7 @@ public final class ShardReplay {
         DocumentHead head;
         try {
             entries.applyEntries(finished);
-            log.getLaterChanges().applyChanges(finished).ifPresent(lostFreezes::add);
+            laterChanges.applyChanges(finished).ifPresent(lostFreezes::add);
             head = finished.readHead();
         } catch (StorageException | MalformedDataException exception) {
             omissions.add("Cannot restore document " + finished.getDocumentId() + ": " + exception.getMessage());

@@ -3,10 +3,12 @@ package dev.lattice.archive.storage;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,8 @@ record DirectoryStore(Path root) implements ObjectStore {
         createDirectories(directory);
         Path temporaryFile = root.resolve(key + "." + UUID.randomUUID() + ".tmp");
         try {
+            Files.createFile(
+                    temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             FileOperations.syncPath(Files.write(temporaryFile, content));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
@@ -52,7 +56,7 @@ record DirectoryStore(Path root) implements ObjectStore {
         for (String name : listNames(root.resolve(directory))) {
             String key = directory + "/" + name;
             if (key.compareTo(afterKey) > 0 || afterKey.startsWith(key + "/")) {
-                keys.addAll(Files.isDirectory(root.resolve(key)) ? listKeys(key, afterKey) : List.of(key));
+                keys.addAll(isDirectory(root.resolve(key)) ? listKeys(key, afterKey) : List.of(key));
             }
         }
         return keys;
@@ -81,6 +85,17 @@ record DirectoryStore(Path root) implements ObjectStore {
                     .toList();
         } catch (NoSuchFileException absent) {
             return List.of();
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        }
+    }
+
+    /** {@link Files#isDirectory} also returns false after an I/O error, which would hide a directory's keys. */
+    private static boolean isDirectory(Path path) throws IOException {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+        } catch (NoSuchFileException absent) {
+            return false;
         }
     }
 

@@ -6,8 +6,11 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,14 +24,20 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The keys of a bucket that start with {@code prefix}, which is empty or ends with a slash. The SDK finds the credentials,
  * and any region or endpoint that the URL does not give.
+ *
+ * @param query the end of the URL, from its question mark
+ * @param isVersioned whether a write or a deletion has created a version. Other buckets need no permissions for versions
  */
-record S3Store(S3Client client, String bucket, String prefix) implements ObjectStore {
+record S3Store(S3Client client, String bucket, String prefix, String query, AtomicBoolean isVersioned)
+        implements ObjectStore {
     static final String SCHEME = "s3://";
 
     private static final Pattern URL_SYNTAX = Pattern.compile(SCHEME + "([\\w.-]+)(?:/+([^?]*?))?/*(?:\\?(.*))?");
@@ -45,7 +54,9 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
         }
         S3ClientBuilder builder = S3Client.builder()
                 .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SOCKET_TIMEOUT))
-                .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+                .overrideConfiguration(configuration -> configuration
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .addExecutionInterceptor(new ContentLengthCheck()))
                 // Many compatible servers refuse these checksums, and every object has its own.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -63,15 +74,22 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
         }
         String path = Objects.requireNonNullElse(matcher.group(2), "");
         try {
-            return new S3Store(builder.build(), matcher.group(1), path.isEmpty() ? "" : path + "/");
+            return new S3Store(
+                    builder.build(),
+                    matcher.group(1),
+                    path.isEmpty() ? "" : path + "/",
+                    matcher.group(3) == null ? "" : "?" + matcher.group(3),
+                    new AtomicBoolean());
         } catch (SdkException exception) {
-            throw new IllegalArgumentException("Cannot use url=" + url + ": " + exception.getMessage(), exception);
+            throw new IllegalArgumentException(
+                    "Cannot use url=" + url + ", which may need the parameter region=REGION: " + exception.getMessage(),
+                    exception);
         }
     }
 
     @Override
     public ObjectStore openChild(String name) {
-        return new S3Store(client, bucket, prefix + name + "/");
+        return new S3Store(client, bucket, prefix + name + "/", query, isVersioned);
     }
 
     @Override
@@ -80,11 +98,24 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
     }
 
     @Override
+    public String getUrl() {
+        return getLocation("") + query;
+    }
+
+    @Override
     public void writeObject(String key, byte[] content) throws IOException {
-        sendRequest(
-                key,
-                () -> client.putObject(
-                        request -> request.bucket(bucket).key(prefix + key), RequestBody.fromBytes(content)));
+        // A bucket with Object Lock requires a checksum, and every compatible server accepts this one.
+        String md5 = Md5Utils.md5AsBase64(content);
+        String versionId = sendRequest(
+                        key,
+                        () -> client.putObject(
+                                request ->
+                                        request.bucket(bucket).key(prefix + key).contentMD5(md5),
+                                RequestBody.fromBytes(content)))
+                .versionId();
+        if (versionId != null && !versionId.equals("null")) {
+            isVersioned.set(true);
+        }
     }
 
     @Override
@@ -132,8 +163,46 @@ record S3Store(S3Client client, String bucket, String prefix) implements ObjectS
 
     @Override
     public void deleteObject(String key) throws IOException {
+        Boolean hasMarker = sendRequest(
+                        key,
+                        () -> client.deleteObject(
+                                request -> request.bucket(bucket).key(prefix + key)))
+                .deleteMarker();
+        if (Boolean.TRUE.equals(hasMarker)) {
+            isVersioned.set(true);
+        }
+    }
+
+    @Override
+    public List<OldVersion> listOldVersions(String keyPrefix) throws IOException {
+        if (!isVersioned.get()) {
+            return List.of();
+        }
+        return sendRequest(keyPrefix, () -> {
+            var versions = new ArrayDeque<OldVersion>();
+            for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
+                    request -> request.bucket(bucket).prefix(prefix + keyPrefix))) {
+                // S3 lists the versions of a key from the newest.
+                page.versions().stream()
+                        .filter(version -> Boolean.FALSE.equals(version.isLatest()))
+                        .forEach(version -> versions.addFirst(
+                                new OldVersion(version.key().substring(prefix.length()), version.versionId())));
+                page.deleteMarkers()
+                        .forEach(marker -> versions.addLast(
+                                new OldVersion(marker.key().substring(prefix.length()), marker.versionId())));
+            }
+            return versions.stream()
+                    .sorted(Comparator.comparing(OldVersion::key))
+                    .toList();
+        });
+    }
+
+    @Override
+    public void deleteVersion(OldVersion version) throws IOException {
         sendRequest(
-                key, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+                version.key(),
+                () -> client.deleteObject(request ->
+                        request.bucket(bucket).key(prefix + version.key()).versionId(version.versionId())));
     }
 
     private <T> T sendRequest(String key, Supplier<T> request) throws IOException {

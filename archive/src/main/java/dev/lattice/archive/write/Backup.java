@@ -7,12 +7,14 @@ import dev.lattice.archive.format.ShardCopy;
 import dev.lattice.archive.format.ShardCursor;
 import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** One base copy of every shard, in a location of its own. */
 public final class Backup {
@@ -30,7 +32,7 @@ public final class Backup {
         Instant startedAt = Instant.now();
         List<Long> commitIndexes = cluster.readCommitIndexes();
         ShardTaskRunner tasks = cluster.getTasks();
-        var target = new ShardCopier.Target(store, "", InstantSource.system(), tasks::countDocument);
+        var target = new ShardCopier.Target(store, "", System::currentTimeMillis, tasks::countDocument);
         List<ShardCopy> copies = tasks.processShards(
                 "Backing up",
                 config.shardCount(),
@@ -54,6 +56,14 @@ public final class Backup {
             store.writeObject(
                     BaseManifest.OMISSIONS_KEY, (String.join("\n", omissions) + "\n").getBytes(StandardCharsets.UTF_8));
         }
+        String archiveUrls = cluster.getAdmin().readTable(MetadataTable.ARCHIVES).values().stream()
+                .map(status -> status.value().url())
+                .filter(Objects::nonNull)
+                .map(url -> url + "\n")
+                .collect(Collectors.joining());
+        if (!archiveUrls.isEmpty()) {
+            store.writeObject(BaseManifest.ARCHIVES_KEY, archiveUrls.getBytes(StandardCharsets.UTF_8));
+        }
         manifest.writeManifest(store);
         store.deleteObject(markerKey);
         return manifest;
@@ -71,13 +81,14 @@ public final class Backup {
         String markerKey = backupId + markerSuffix;
         store.writeObject(markerKey, new byte[0]);
         List<String> otherNames = store.listNames().stream()
-                .filter(name -> !name.equals(markerKey))
+                // The root of a new ext4 volume has this directory.
+                .filter(name -> !name.equals(markerKey) && !name.equals("lost+found"))
                 .toList();
         if (!otherNames.isEmpty()) {
             store.deleteObject(markerKey);
             boolean hasOtherMarker = otherNames.stream().anyMatch(name -> name.endsWith(markerSuffix));
             throw new IllegalArgumentException(store.getLocation("") + " is not empty"
-                    + (hasOtherMarker ? ": another backup has begun there" : ""));
+                    + (hasOtherMarker ? ": another backup has begun there" : ": it has " + otherNames.get(0)));
         }
         return markerKey;
     }

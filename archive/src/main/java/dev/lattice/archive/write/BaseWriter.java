@@ -14,20 +14,17 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives each shard a base copy that the segments continue, renews it, and deletes what has expired. */
+/** Gives each shard a base copy that the segments continue, and renews it. */
 final class BaseWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(BaseWriter.class);
 
@@ -40,28 +37,29 @@ final class BaseWriter {
     /** A shard whose owner has been silent for this long would only occupy a thread. */
     private static final Duration MAX_CURSOR_AGE = Duration.ofSeconds(10);
 
-    private static final Duration MAX_EXPIRY_INTERVAL = Duration.ofHours(1);
-
     private final ClusterSource cluster;
     private final ObjectStore store;
     private final ArchiveSettings settings;
-    private final InstantSource clock;
+    private final ArchiverEnvironment environment;
+    private final ClusterTime time;
     private final ShardTaskRunner tasks;
     private volatile Map<Integer, Catalog.Base> newestBases = Map.of();
     private volatile long loadCount = -1;
-    private Instant loadTime = Instant.EPOCH;
+    private long loadNanos;
     private List<ShardCursor> previousCursors = List.of();
 
     BaseWriter(
             ClusterSource cluster,
             ObjectStore store,
             ArchiveSettings settings,
-            InstantSource clock,
+            ArchiverEnvironment environment,
+            ClusterTime time,
             ShardTaskRunner tasks) {
         this.cluster = cluster;
         this.store = store;
         this.settings = settings;
-        this.clock = clock;
+        this.environment = environment;
+        this.time = time;
         this.tasks = tasks;
     }
 
@@ -75,20 +73,17 @@ final class BaseWriter {
     }
 
     /** Writes at most one manifest, and returns whether it did. */
-    boolean renewBases(SegmentWriter.Position position) throws IOException, InterruptedException {
-        Duration expiryInterval = Collections.min(List.of(MAX_EXPIRY_INTERVAL, settings.baseInterval()));
-        if (loadCount != position.loadCount() || hasElapsed(loadTime.toEpochMilli(), expiryInterval)) {
-            Catalog catalog = Catalog.readArchive(store);
-            catalog.problems().forEach(LOGGER::error);
-            newestBases = catalog.groupBasesByShard().entrySet().stream()
+    boolean renewBases(SegmentWriter.Position position, Expiry.Damage damage) throws IOException, InterruptedException {
+        if (loadCount != position.loadCount() || hasElapsed(loadNanos, settings.getExpiryInterval())) {
+            // Expiry reports a damaged manifest.
+            newestBases = Catalog.groupBasesByShard(Catalog.readManifests(store, problem -> {})).entrySet().stream()
                     .collect(Collectors.toMap(
                             Map.Entry::getKey, bases -> bases.getValue().get(0)));
             loadCount = position.loadCount();
-            loadTime = clock.instant();
-            Expiry.deleteExpiredObjects(catalog, loadTime.minus(settings.retention()));
+            loadNanos = environment.getNanoTime();
         }
         List<Integer> dueShards = IntStream.range(0, position.cursors().size())
-                .filter(shard -> isBaseDue(shard, position))
+                .filter(shard -> isBaseDue(shard, position, damage))
                 .boxed()
                 .sorted(Comparator.comparing(shard -> hasBase(shard, position)))
                 .toList();
@@ -96,9 +91,9 @@ final class BaseWriter {
         return !dueShards.isEmpty() && !cluster.isRestoreIncomplete() && copyShards(dueShards, position);
     }
 
-    private boolean isBaseDue(int shard, SegmentWriter.Position position) {
+    private boolean isBaseDue(int shard, SegmentWriter.Position position, Expiry.Damage damage) {
         ShardCursor cursor = position.cursors().get(shard);
-        boolean isAnswered = !hasElapsed(cursor.completeMillis(), MAX_CURSOR_AGE)
+        boolean isAnswered = !isOlderThan(cursor.completeMillis(), MAX_CURSOR_AGE)
                 || (!previousCursors.isEmpty() && !cursor.hasSamePosition(previousCursors.get(shard)));
         if (!cursor.isKnown() || !isAnswered) {
             return false;
@@ -106,7 +101,11 @@ final class BaseWriter {
         Catalog.Base base = newestBases.get(shard);
         return base == null
                 || !base.isContinuedBy(cursor)
-                || hasElapsed(base.copy().finishedMillis(), settings.baseInterval())
+                || isOlderThan(base.copy().finishedMillis(), settings.baseInterval())
+                // Another archiver may have written later segments, which this one has yet to continue.
+                || base.manifest().firstSequence()
+                        <= Math.max(position.lostSequence(), Math.min(position.lastSequence(), damage.lostSequence()))
+                || damage.isAffected(base)
                 || cursor.byteCount() - base.copy().cursor().byteCount()
                         > Math.max(MIN_REPLAY_BYTES, base.copy().valueBytes());
     }
@@ -115,14 +114,17 @@ final class BaseWriter {
             throws IOException, InterruptedException {
         // This fails while the coordinators are down, before any shard is copied in vain.
         var unused = cluster.readRecoveryEpochs();
-        Instant startedAt = clock.instant();
+        Instant startedAt = Instant.ofEpochMilli(time.getTimeMillis());
+        long startNanos = environment.getNanoTime();
         long firstSequence = position.lastSequence() + 1;
-        String baseId = Catalog.createBaseIdPrefix(firstSequence) + UUID.randomUUID();
-        var target = new ShardCopier.Target(store, Catalog.VALUES_DIRECTORY + "/" + baseId + "/", clock, () -> {});
+        String baseId = Catalog.createBaseIdPrefix(firstSequence)
+                + environment.idGenerator().get();
+        var target = new ShardCopier.Target(
+                store, Catalog.VALUES_DIRECTORY + "/" + baseId + "/", time::getUpperBoundMillis, () -> {});
         List<Optional<ShardCopy>> results = tasks.processShards(
                 "Copying",
                 shards.size(),
-                index -> hasElapsed(startedAt.toEpochMilli(), BATCH_DURATION)
+                index -> hasElapsed(startNanos, BATCH_DURATION)
                         ? Optional.empty()
                         : copyShard(
                                 target, shards.get(index), position.cursors().get(shards.get(index))));
@@ -163,7 +165,7 @@ final class BaseWriter {
             return Optional.of(new ShardCopy(
                     shard,
                     cursor,
-                    clock.millis(),
+                    time.getUpperBoundMillis(),
                     copy.indexesByStartId(),
                     copy.documentCount(),
                     copy.valueBytes(),
@@ -196,8 +198,13 @@ final class BaseWriter {
         }
     }
 
+    private boolean hasElapsed(long sinceNanos, Duration duration) {
+        return environment.getNanoTime() - sinceNanos >= duration.toNanos();
+    }
+
     /** A time in the future counts too, since it comes from a clock that was wrong. */
-    private boolean hasElapsed(long sinceMillis, Duration duration) {
-        return Math.abs(clock.millis() - sinceMillis) >= duration.toMillis();
+    private boolean isOlderThan(long timeMillis, Duration age) {
+        long ageMillis = time.getTimeMillis() - timeMillis;
+        return ageMillis >= age.toMillis() || -ageMillis > Catalog.MAX_CLOCK_ERROR.toMillis();
     }
 }

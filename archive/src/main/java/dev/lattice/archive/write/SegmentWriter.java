@@ -9,16 +9,15 @@ import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.sequencer.admin.LogPage;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,26 +25,46 @@ import org.slf4j.LoggerFactory;
 final class SegmentWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
 
+    private static final int LIST_ATTEMPT_COUNT = 3;
+
+    /** After damage to the last segments, the log is read again from one of this many earlier ones. */
+    private static final int MAX_REPEATED_SEGMENT_COUNT = 16;
+
+    private static final int MIN_ROUND_BYTES = 8 << 20;
+    private static final int MAX_ROUND_BYTES = 64 << 20;
+
+    /** Rounds shrink if the write of a segment takes longer, so that another archiver does not take over during it. */
+    private static final long MAX_WRITE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /**
      * The end of the archived log.
      *
+     * @param lastChangeSequence see {@link ArchiveHead}
+     * @param lostSequence the last segment that could not be continued, or 0
      * @param loadCount how often it was taken from the destination, which another archiver may have changed
      */
-    record Position(long lastSequence, List<ShardCursor> cursors, long loadCount) {}
+    record Position(
+            long lastSequence, List<ShardCursor> cursors, long lastChangeSequence, long lostSequence, long loadCount) {}
+
+    /** @param hasBacklog whether an owner has more entries than its answer held */
+    record Round(BitSet answeredShards, boolean hasBacklog, boolean isImporting) {}
 
     private final ClusterSource cluster;
     private final ObjectStore store;
-    private final InstantSource clock;
+    private final ArchiverEnvironment environment;
+    private final ClusterTime time;
     private final LogPoller poller;
     private Set<StoredRevocation> writtenRevocations = Set.of();
+    private int maxRoundBytes = MAX_ROUND_BYTES;
     private volatile Position position;
 
-    SegmentWriter(ClusterSource cluster, ObjectStore store, InstantSource clock, Executor executor) {
+    SegmentWriter(ClusterSource cluster, ObjectStore store, ArchiverEnvironment environment, ClusterTime time) {
         this.cluster = cluster;
         this.store = store;
-        this.clock = clock;
-        this.poller = new LogPoller(cluster, clock, executor);
-        this.position = new Position(0, createUnknownCursors(), 0);
+        this.environment = environment;
+        this.time = time;
+        this.poller = new LogPoller(cluster, environment, time);
+        this.position = new Position(0, createUnknownCursors(), 0, 0, 0);
     }
 
     /** Thread-safe. */
@@ -53,78 +72,124 @@ final class SegmentWriter {
         return position;
     }
 
+    /** Returns the number of shards whose owners answer. It reads no entry. */
+    int probeOwners() throws InterruptedException {
+        poller.startPolls(createUnknownCursors(), maxRoundBytes);
+        return (int) poller.collectAnswers().stream()
+                .mapToInt(answer -> answer.page().shard())
+                .distinct()
+                .count();
+    }
+
     /** Continues after the destination's last segment, if this object did not write that one or may not have. */
-    void loadPosition(@Nullable ArchiveHead head) throws IOException {
-        boolean isLoaded = head != null && position.loadCount() > 0;
-        long knownSequence = Math.max(head == null ? 0 : head.lastSequence(), isLoaded ? position.lastSequence() : 0);
+    void loadPosition(long headSequence) throws IOException {
+        long knownSequence = Math.max(headSequence, position.lastSequence());
         NavigableMap<Long, List<String>> keys = Segment.listSegments(store, knownSequence);
+        // A segment that is absent from one listing need not be lost.
+        for (int attempt = 1; attempt < LIST_ATTEMPT_COUNT && keys.isEmpty() && knownSequence > 0; attempt++) {
+            keys = Segment.listSegments(store, knownSequence);
+        }
         long lastSequence = keys.isEmpty() ? knownSequence : keys.lastKey();
-        boolean isLastSegmentLost = lastSequence > 0
-                && keys.isEmpty()
-                && position.cursors().stream().anyMatch(ShardCursor::isKnown);
-        if (isLoaded && lastSequence == position.lastSequence() && !isLastSegmentLost) {
+        if (position.loadCount() > 0
+                && lastSequence == position.lastSequence()
+                && (!keys.isEmpty() || lastSequence == position.lostSequence())) {
             return;
         }
-        List<ShardCursor> cursors = createUnknownCursors();
-        for (String key : keys.getOrDefault(lastSequence, List.of())) {
-            try {
-                cursors = Segment.readSegment(store, key).cursors();
-            } catch (DamagedObjectException damage) {
-                LOGGER.error("Cannot continue the last segment: {}", damage.getMessage());
-            }
+        Optional<Segment> last = readLastIntactSegment(keys);
+        if (last.isEmpty() && lastSequence > 0) {
+            last = readLastIntactSegment(
+                    Segment.listSegments(store, Math.max(0, lastSequence - MAX_REPEATED_SEGMENT_COUNT)));
         }
+        Optional<Segment> continued = last.filter(segment -> segment.sequence() == lastSequence);
         writtenRevocations = Set.of();
-        position = new Position(lastSequence, cursors, position.loadCount() + 1);
+        position = new Position(
+                lastSequence,
+                last.map(Segment::cursors).orElseGet(this::createUnknownCursors),
+                continued.map(Segment::findLastChangeSequence).orElse(lastSequence),
+                continued.isPresent() ? position.lostSequence() : lastSequence,
+                position.loadCount() + 1);
         LOGGER.info("Archiving to {} after segment={}", store.getLocation(""), lastSequence);
     }
 
-    /**
-     * Writes one segment, unless nothing has changed and {@code isForced} is false.
-     *
-     * @return whether an owner has more entries than its answer held
-     */
-    boolean archiveEntries(boolean isForced) throws IOException, InterruptedException {
+    /** Writes one segment, unless nothing has changed and {@code isForced} is false. */
+    Round archiveEntries(boolean isForced) throws IOException, InterruptedException {
         long sequence = position.lastSequence() + 1;
         List<ShardCursor> cursors = new ArrayList<>(position.cursors());
         List<LogPage> pages = new ArrayList<>();
-        boolean hasChanged = isForced;
         boolean hasBacklog = false;
+        boolean isImporting = false;
         var answeredShards = new BitSet();
-        poller.startPolls(position.cursors());
+        var advancedShards = new BitSet();
+        poller.startPolls(position.cursors(), maxRoundBytes);
         for (LogPoller.Answer answer : poller.collectAnswers()) {
             LogPage page = answer.page();
             ShardCursor cursor = cursors.get(page.shard());
+            answeredShards.set(page.shard());
             // A former owner can answer late, and for an earlier recovery epoch.
-            if (answeredShards.get(page.shard())
+            if (advancedShards.get(page.shard())
                     || !answer.cursor().hasSamePosition(cursor)
                     || page.recoveryEpoch() < cursor.recoveryEpoch()) {
                 continue;
             }
-            answeredShards.set(page.shard());
-            ShardCursor advanced = cursor.addPage(page, sequence, answer.requestMillis());
+            advancedShards.set(page.shard());
+            ShardCursor advanced = cursor.addPage(page, sequence, answer.timeMillis());
             cursors.set(page.shard(), advanced);
             hasBacklog |= !page.isComplete();
+            isImporting |= answer.isImporting();
             if (!advanced.hasSamePosition(cursor)) {
-                hasChanged = true;
                 pages.add(page);
             }
         }
         if (hasBacklog) {
             // The owners read while this segment is written. If that fails, their answers match no cursor.
-            poller.startPolls(List.copyOf(cursors));
+            poller.startPolls(List.copyOf(cursors), maxRoundBytes);
         }
         var revocations = new LinkedHashSet<>(cluster.listRevocations());
         List<StoredRevocation> newRevocations = revocations.stream()
                 .filter(revocation -> !writtenRevocations.contains(revocation))
                 .toList();
-        hasChanged |= !newRevocations.isEmpty();
-        if (hasChanged) {
-            new Segment(sequence, clock.millis(), cluster.getConfig().featureLevel(), newRevocations, cursors, pages)
-                    .writeSegment(store);
+        long lastSequence = position.lastSequence();
+        long lastChangeSequence = position.lastChangeSequence();
+        boolean isLastSegmentLost = lastSequence > 0 && lastSequence == position.lostSequence();
+        if (isForced || isLastSegmentLost || !pages.isEmpty() || !newRevocations.isEmpty()) {
+            var segment = new Segment(
+                    sequence,
+                    time.getUpperBoundMillis(),
+                    cluster.getConfig().featureLevel(),
+                    newRevocations,
+                    cursors,
+                    pages,
+                    lastChangeSequence);
+            writeSegment(segment);
+            lastSequence = sequence;
+            lastChangeSequence = segment.findLastChangeSequence();
         }
         writtenRevocations = revocations;
-        position = new Position(hasChanged ? sequence : sequence - 1, cursors, position.loadCount());
-        return hasBacklog;
+        position =
+                new Position(lastSequence, cursors, lastChangeSequence, position.lostSequence(), position.loadCount());
+        return new Round(answeredShards, hasBacklog, isImporting);
+    }
+
+    private void writeSegment(Segment segment) throws IOException {
+        long startNanos = environment.getNanoTime();
+        segment.writeSegment(store, environment.idGenerator().get());
+        maxRoundBytes = environment.getNanoTime() - startNanos > MAX_WRITE_NANOS
+                ? Math.max(MIN_ROUND_BYTES, maxRoundBytes / 2)
+                : Math.min(MAX_ROUND_BYTES, maxRoundBytes + maxRoundBytes / 8);
+    }
+
+    private Optional<Segment> readLastIntactSegment(NavigableMap<Long, List<String>> keysBySequence)
+            throws IOException {
+        for (List<String> keys : keysBySequence.descendingMap().values()) {
+            for (String key : keys) {
+                try {
+                    return Optional.of(Segment.readSegment(store, key));
+                } catch (DamagedObjectException damage) {
+                    LOGGER.error("Cannot continue a segment: {}", damage.getMessage());
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private List<ShardCursor> createUnknownCursors() {

@@ -11,11 +11,11 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.store.DocumentHead;
 import dev.lattice.store.DocumentValue;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** Copies one shard into files of bounded size. It keeps unfinished creations and restores, which the log may complete. */
 final class ShardCopier implements ClusterSource.ValueSink {
@@ -44,7 +44,7 @@ final class ShardCopier implements ClusterSource.ValueSink {
     }
 
     /** The destination of one base copy. The keys of its files start with {@code keyPrefix}. */
-    record Target(ObjectStore store, String keyPrefix, InstantSource clock, Runnable onDocumentCopied) {
+    record Target(ObjectStore store, String keyPrefix, LongSupplier millisClock, Runnable onDocumentCopied) {
         /** Copies a state of {@code shard} that reflects at least {@code cursor}. */
         ShardCopy copyShard(ClusterSource cluster, int shard, ShardCursor cursor)
                 throws IOException, InterruptedException {
@@ -56,7 +56,7 @@ final class ShardCopier implements ClusterSource.ValueSink {
             return new ShardCopy(
                     shard,
                     cursor,
-                    clock.millis(),
+                    millisClock.getAsLong(),
                     read.indexesByStartId(),
                     copier.documentCount,
                     copier.valueBytes,

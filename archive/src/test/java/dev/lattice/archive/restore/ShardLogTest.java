@@ -52,7 +52,7 @@ class ShardLogTest {
             LogPage.writeEntry(entries, new LogEntry(1, index, new byte[] {1}));
         }
         var page = new LogPage(0, 0, afterIndex, lastIndex, true, entries.toByteArray());
-        return new Segment(sequence, sequence, 5, List.of(), List.of(createCursor(lastIndex)), List.of(page));
+        return new Segment(sequence, sequence, 5, List.of(), List.of(createCursor(lastIndex)), List.of(page), 0);
     }
 
     private static ShardCursor createCursor(long index) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -94,6 +96,23 @@ class ObjectStoreTest {
         assertThatThrownBy(() -> store.readObject("head"))
                 .isExactlyInstanceOf(IOException.class)
                 .hasMessageContaining("Cannot access s3://bucket/head");
+    }
+
+    @Test
+    void entryThatCannotBeExaminedFailsTheListing() throws IOException {
+        Path link = Files.createDirectory(directory.resolve("bases")).resolve("loop");
+        Files.createSymbolicLink(link, link);
+
+        assertThatThrownBy(() -> ObjectStore.open(directory.toString()).listKeys("bases", ""))
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void onlyTheOwnerCanReadAFileInAnExistingDirectory() throws IOException {
+        ObjectStore.open(directory.toString()).writeObject("head", new byte[1]);
+
+        assertThat(Files.getPosixFilePermissions(directory.resolve("head")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @ParameterizedTest

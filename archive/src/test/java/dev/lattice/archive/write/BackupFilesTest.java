@@ -59,6 +59,14 @@ class BackupFilesTest {
     }
 
     @Test
+    void acceptsTheRootOfANewVolume() throws IOException {
+        Files.createDirectory(directory.resolve("lost+found"));
+
+        assertThat(directory.resolve(Backup.reserveStore(ObjectStore.open(directory.toString()), "first")))
+                .exists();
+    }
+
+    @Test
     void refusesManifestWithDamagedRevocation() throws IOException {
         ObjectStore store = ObjectStore.open(directory.toString());
         MANIFEST.writeManifest(store);

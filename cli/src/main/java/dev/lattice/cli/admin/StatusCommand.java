@@ -9,6 +9,7 @@ import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.RestoreRecord;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,8 +64,8 @@ final class StatusCommand implements Callable<Integer> {
         String readFailure = "No coordinator quorum can be reached, so the state of the sequencers is unknown";
         if (reports.values().stream().anyMatch(report -> report.state().isServing())) {
             try (var admin = new ClusterAdmin(ensemble)) {
-                boolean isRestoreIncomplete = admin.readTable(MetadataTable.RESTORES).values().stream()
-                        .anyMatch(restore -> restore.value().incomplete());
+                var restore = admin.readTable(MetadataTable.RESTORES).get(RestoreRecord.KEY);
+                boolean isRestoreIncomplete = restore != null && restore.value().incomplete();
                 return ClusterStatus.summarize(
                                 ensemble.members(),
                                 reports,

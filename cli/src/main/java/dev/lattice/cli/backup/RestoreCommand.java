@@ -68,10 +68,8 @@ public final class RestoreCommand implements Callable<Integer> {
             }
             try (var plan =
                     RestorePlan.createPlan(catalog, targetMillis, documentId, allowsIncomplete, cluster.getTasks())) {
+                plan.addArchivedChanges(cluster.getTasks());
                 plan.listProblems().forEach(problem -> System.err.println("Warning: " + problem));
-                if (!plan.listProblems().isEmpty() && targetMillis != RestorePlan.LATEST) {
-                    System.err.println("Warning: repeat any later deletions and revocations that those objects held.");
-                }
                 if (documentId == null) {
                     restoreCluster(cluster, plan);
                 } else {
@@ -79,6 +77,10 @@ public final class RestoreCommand implements Callable<Integer> {
                 }
                 if (plan.countIncompleteShards() > 0) {
                     throw new IllegalStateException(plan.countIncompleteShards() + " shards lack data.");
+                }
+                if (allowsIncomplete && plan.lacksLaterChanges()) {
+                    throw new IllegalStateException(
+                            "The source may lack later deletions, holds and revocations. Repeat them.");
                 }
             }
         }
@@ -115,7 +117,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private static void restoreDocument(ClusterAccess cluster, RestorePlan plan, String documentId)
             throws IOException, InterruptedException {
         DocumentRestore.Result result = DocumentRestore.restoreDocument(cluster, plan, documentId);
-        result.lostFreezes().forEach(System.out::println);
+        result.notes().forEach(System.out::println);
         System.out.printf(
                 "%s document %s at seq=%d as %s%n",
                 result.isNew() ? "Restored" : "An earlier command has restored",

@@ -5,6 +5,7 @@ import dev.lattice.archive.cluster.TransferSettings;
 import dev.lattice.archive.storage.ObjectStore;
 import dev.lattice.archive.write.ArchiveSettings;
 import dev.lattice.archive.write.Archiver;
+import dev.lattice.archive.write.ArchiverEnvironment;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
@@ -14,12 +15,10 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +35,9 @@ public final class ArchiverCommand implements Callable<Integer> {
     private static final Duration JOIN_INTERVAL = Duration.ofMillis(500);
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(2);
     private static final Duration COPY_RETRY_TIMEOUT = Duration.ofSeconds(20);
-    private static final int COPY_THREAD_COUNT = 4;
+
+    /** Each thread waits one round trip per page of 256 KiB, so 4 reached only 30 MB/s across sites. */
+    private static final int COPY_THREAD_COUNT = 16;
 
     @Mixin
     private NodeOptions options;
@@ -93,15 +94,23 @@ public final class ArchiverCommand implements Callable<Integer> {
         ObjectStore store = ObjectStore.open(destination);
         var cluster = new ClusterAccess(Ensemble.parse(coordinators, options.loadCredentials()), transferSettings);
         var process = new NodeProcess(options);
-        long startMillis = System.currentTimeMillis();
+        long startNanos = System.nanoTime();
         Gauge.builder("lattice.archive.lag", () -> {
                     Archiver current = archiver;
-                    long completeMillis =
-                            current == null ? startMillis : current.getStatus().completeMillis();
-                    return (System.currentTimeMillis() - completeMillis) / 1000.0;
+                    if (current == null) {
+                        return (System.nanoTime() - startNanos) / 1e9;
+                    }
+                    ArchiveStatus status = current.getStatus();
+                    return Math.max(0, status.reportedAtMillis() - status.completeMillis()) / 1000.0;
                 })
                 .baseUnit("seconds")
                 .description("The age of the oldest edit that a restore from the archive may lack")
+                .register(process.getMetrics());
+        Gauge.builder("lattice.archive.expiry.healthy", () -> {
+                    Archiver current = archiver;
+                    return current != null && current.hasExpiryProblem() ? 0 : 1;
+                })
+                .description("0 while the archive has a damaged object, or an expired one that cannot be deleted")
                 .register(process.getMetrics());
         LOGGER.info("Waiting for the cluster of coordinators={}", coordinators);
         startThread("archive-log", () -> {
@@ -121,8 +130,9 @@ public final class ArchiverCommand implements Callable<Integer> {
             return JOIN_INTERVAL;
         }
         var created = new Archiver(
-                cluster, store, settings, InstantSource.system(), cluster.getTasks(), Executors.newCachedThreadPool());
+                cluster, store, settings, ArchiverEnvironment.createSystemEnvironment(), cluster.getTasks());
         startThread("archive-bases", created::maintainBases);
+        startThread("archive-expiry", created::expireObjects);
         startThread("archive-status", () -> publishStatus(cluster.getAdmin(), created));
         archiver = created;
         return Duration.ZERO;
@@ -130,12 +140,16 @@ public final class ArchiverCommand implements Callable<Integer> {
 
     private static Duration publishStatus(ClusterAdmin admin, Archiver archiver) {
         try {
-            if (!archiver.isStandby()) {
+            if (archiver.isStandby()) {
+                admin.readConfig();
+            } else {
                 ArchiveStatus status = archiver.getStatus();
                 UUID key = UUID.nameUUIDFromBytes(status.destination().getBytes(StandardCharsets.UTF_8));
                 admin.putRecord(MetadataTable.ARCHIVES, key.toString(), status);
             }
+            archiver.setCoordinatorsReachable(true);
         } catch (AdminException failure) {
+            archiver.setCoordinatorsReachable(false);
             LOGGER.debug("Cannot publish the status", failure);
         }
         return STATUS_INTERVAL;

@@ -3,6 +3,7 @@ package dev.lattice.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.archive.format.ArchiveHead;
+import dev.lattice.archive.format.BaseManifest;
 import dev.lattice.archive.format.Catalog;
 import dev.lattice.archive.restore.RestorePlan;
 import dev.lattice.archive.storage.ObjectStore;
@@ -11,6 +12,7 @@ import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.TestEditor;
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalNode;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.runtime.disk.FileOperations;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,6 +167,51 @@ class ArchiveClusterTest {
             waitUntilArchived(source);
             target.runAdmin("restore", archive, "--document", "lost").assertSuccess("at seq=1 as lost");
             assertThat(target.readText("lost")).isEqualTo("Later\n");
+        }
+    }
+
+    @Test
+    void eachStateGetsItsOwnCopyAndABackupGetsLaterHoldsAndRevocations() throws Exception {
+        String archive = directory.resolve("source/archive").toString();
+        String backup = directory.resolve("backup").toString();
+        try (var source = new TestCluster(directory.resolve("source"), 1, 2);
+                var target = new TestCluster(directory.resolve("target"), 1, 2)) {
+            source.createDocument("contract", "{\"text\":\"Pay 100\"}");
+            waitUntilArchived(source);
+            waitUntilArchived(source);
+            source.sendRequest("PUT", "contract/versions/1/name", "{\"name\":\"Draft\"}");
+            String time = Instant.now().toString();
+            // Records have times in milliseconds.
+            Thread.sleep(2);
+            source.sendRequest("PUT", "contract/versions/1/name", "{\"name\":\"Final\"}");
+            source.runAdmin("backup", backup).assertSuccess("Backed up 1 documents");
+            waitUntilArchived(source);
+
+            source.runAdmin("restore", archive, "--document", "contract").assertSuccess("as contract-restored-1");
+            String[] arguments = {"restore", archive, "--time", time, "--document", "contract"};
+            source.runAdmin(arguments).assertSuccess("as contract-restored-1-2");
+            assertThat(source.sendRequest("GET", "contract-restored-1-2/versions", "")
+                            .body()
+                            .findValuesAsText("name"))
+                    .contains("Draft");
+            source.sendRequest("DELETE", "contract-restored-1-2", "");
+            source.runAdmin(arguments).assertSuccess("as contract-restored-1-3");
+
+            source.sendRequest("PUT", "contract/hold", "");
+            source.runAdmin("revoke", "former").assertSuccess("Revoked");
+            waitUntilArchived(source);
+            target.runAdmin("restore", backup).assertSuccess("Restored 1 documents");
+
+            assertThat(target.sendRequest("DELETE", "contract", "")
+                            .body()
+                            .path("code")
+                            .asText())
+                    .isEqualTo("document_held");
+            String targetBackup = directory.resolve("target-backup").toString();
+            target.runAdmin("backup", targetBackup).assertSuccess("Backed up 1 documents");
+            assertThat(BaseManifest.readManifest(ObjectStore.open(targetBackup)).revocations())
+                    .map(StoredRevocation::user)
+                    .containsExactly("former");
         }
     }
 
