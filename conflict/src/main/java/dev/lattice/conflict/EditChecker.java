@@ -52,7 +52,7 @@ final class EditChecker {
     private final Dismissals dismissals;
     private final IdLinks links;
     private final DistantEdits distantEdits;
-    private long textLength;
+    private long entryBytes;
 
     /** Only a test that compares the results turns this off. */
     boolean skipsDistantEdits = true;
@@ -74,12 +74,13 @@ final class EditChecker {
         missingScreens = new MissingScreens(window);
     }
 
+    /** The result is a function of the applied entries and of the disputes. */
     long estimateHeapBytes() {
-        long entryCount = window.getHeadSeq() - window.baseSeq;
-        return 1200 * entryCount
-                + 300 * touches.getTouchCount()
+        return entryBytes
+                + 200 * touches.getTouchCount()
                 + 200L * (disputes.runs.getRunCount() + disputes.endedFaults.runs.getRunCount())
-                + 4 * textLength;
+                + 100L * window.removals.getRunCount()
+                + 48 * touches.getTouchedRunCount();
     }
 
     /** Applies the next entry. */
@@ -92,7 +93,7 @@ final class EditChecker {
                 ? Edit.NO_CHOICE
                 : references.dismissals().get(0).conflictId();
         references.dismissals().forEach(dismissal -> edit.marksSeq = Math.min(edit.marksSeq, dismissal.marksSeq()));
-        textLength += edit.insertedText.length();
+        entryBytes += logged.estimateWindowBytes();
         long readableSeq = ActionReader.limitReadableSeq(declaration.getCheckedReadableSeq(), edit);
         boolean isUndeclared = declaration.isOpaque() && references.sources().isEmpty();
         moves.recordDeletions(edit, declaration, readableSeq);

@@ -41,6 +41,19 @@ public record LoggedEdit(
                 ReadableVersions.NONE);
     }
 
+    /**
+     * Returns the heap that the entry takes in a window, apart from its touches. Deleted and formatted text counts, because a {@link
+     * Removal} keeps the version that had it.
+     */
+    long estimateWindowBytes() {
+        long deletedLength = (long) delta.getInsertedLength() - delta.getLengthChange();
+        // A keystroke has two components, and a replacement three.
+        return 1200
+                + 250L * Math.max(0, delta.getComponentCount() - 3)
+                + 4L * delta.getInsertedLength()
+                + 2 * (deletedLength + delta.getFormattedLength());
+    }
+
     public LoggedEdit withOriginals(List<Original> newOriginals, ReadableVersions versions) {
         return new LoggedEdit(seq, user, clientId, clientSeq, timeMillis, delta, declaration, newOriginals, versions);
     }

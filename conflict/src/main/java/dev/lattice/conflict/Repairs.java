@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds text that two users have restored or chosen at one position, and the edit that leaves it once. */
 final class Repairs {
     /** {@code redundant} repeats {@code kept}. Both were present in version {@code seq}. */
-    record Duplicate(long seq, Client client, IdList kept, IdList redundant) {}
+    record Duplicate(long seq, IdList kept, IdList redundant) {}
 
     private final Window window;
     private final Deque<Duplicate> duplicates = new ArrayDeque<>();
@@ -22,7 +22,11 @@ final class Repairs {
         this.window = window;
     }
 
+    /** Returns whether a duplicate still needs its repair. */
     boolean hasDuplicates() {
+        while (!duplicates.isEmpty() && !needsRepair(duplicates.getFirst())) {
+            duplicates.removeFirst();
+        }
         return !duplicates.isEmpty();
     }
 
@@ -44,12 +48,12 @@ final class Repairs {
         IdList original = originals.build();
         Edit edit = hunk.getEdit();
         if (original.getLength() < hunk.inserted.getLength()) {
-            return adjoinsText(hunk, original) ? new Duplicate(edit.seq, edit.client, hunk.inserted, original) : null;
+            return adjoinsText(hunk, original) ? new Duplicate(edit.seq, hunk.inserted, original) : null;
         }
         Hunk other = window.findInsertion(original.getFirstId());
         boolean isAdjacent = adjoinsText(hunk, original)
                 || (other != null && other.inserted.containsAll(original) && adjoinsText(hunk, other.inserted));
-        return isAdjacent ? new Duplicate(edit.seq, edit.client, original, hunk.inserted) : null;
+        return isAdjacent ? new Duplicate(edit.seq, original, hunk.inserted) : null;
     }
 
     /** Returns the duplicate if a rival has replaced the text that {@code hunk} replaces, by the same content beside it. */
@@ -67,7 +71,7 @@ final class Repairs {
                         && window.content
                                 .getSlice(index, index + length)
                                 .equals(window.content.getSlice(hunk.loggedIndex, hunk.loggedIndex + length))) {
-                    return new Duplicate(hunk.getEdit().seq, hunk.getEdit().client, rival.inserted, hunk.inserted);
+                    return new Duplicate(hunk.getEdit().seq, rival.inserted, hunk.inserted);
                 }
             }
         }
@@ -81,31 +85,29 @@ final class Repairs {
                 || head.slice(end, end + text.getLength()).equals(text);
     }
 
-    /** Returns the deletion of the next entry's duplicates, apart from those in which a later entry has deleted text. */
-    @Nullable
-    Repair createRepair() {
-        while (!duplicates.isEmpty()) {
-            String user = duplicates.getFirst().client.user();
-            long seq = duplicates.getFirst().seq;
-            var redundant = new IdList.Builder();
-            while (!duplicates.isEmpty() && duplicates.getFirst().seq == seq) {
-                Duplicate duplicate = duplicates.removeFirst();
-                if (!isRemovedAfter(duplicate.kept.concat(duplicate.redundant), seq)) {
-                    redundant.addAll(duplicate.redundant);
-                }
-            }
-            if (redundant.getLength() > 0) {
-                return new Repair(user, createDeletion(redundant.build()));
-            }
-        }
-        return null;
+    /** Returns the first entry after {@code afterSeq} with a duplicate that needs a repair, or {@code Long.MAX_VALUE}. */
+    long findDuplicateSeq(long afterSeq) {
+        return duplicates.stream()
+                .filter(duplicate -> duplicate.seq > afterSeq && needsRepair(duplicate))
+                .mapToLong(Duplicate::seq)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
-    private boolean isRemovedAfter(IdList ids, long seq) {
-        boolean[] isRemoved = {false};
-        window.removals.visitRuns(
-                ids, (startId, endId, removal) -> isRemoved[0] |= removal != null && removal.seq() > seq);
-        return isRemoved[0];
+    /** Returns the deletion of the duplicates of entry {@code seq}, which is a result of {@link #findDuplicateSeq}. */
+    Repair createRepair(long seq) {
+        var redundant = new IdList.Builder();
+        duplicates.stream()
+                .filter(duplicate -> duplicate.seq == seq && needsRepair(duplicate))
+                .forEach(duplicate -> redundant.addAll(duplicate.redundant));
+        return new Repair(window.getEdit(seq).client.user(), createDeletion(redundant.build()));
+    }
+
+    /** Returns whether no later entry has deleted text in either copy. */
+    private boolean needsRepair(Duplicate duplicate) {
+        return !duplicate.redundant.isEmpty()
+                && !window.removals.hasValue(
+                        duplicate.kept.concat(duplicate.redundant), removal -> removal.seq() > duplicate.seq);
     }
 
     private Delta createDeletion(IdList ids) {

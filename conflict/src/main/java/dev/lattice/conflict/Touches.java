@@ -62,6 +62,7 @@ final class Touches {
     private final Window window;
     private final IdMap<Touch> newestTouches;
     private long touchCount;
+    private long touchedRunCount;
 
     Touches(Window window) {
         this.window = window;
@@ -72,7 +73,13 @@ final class Touches {
         return touchCount;
     }
 
+    /** Returns the runs of IDs that the added hunks hold. */
+    long getTouchedRunCount() {
+        return touchedRunCount;
+    }
+
     void addHunk(Hunk hunk, IdList touched) {
+        touchedRunCount += touched.getRunCount();
         addTouches(hunk, touched, false);
         addTouches(hunk, hunk.ends.subtract(hunk.neighbors).subtract(hunk.newlines), true);
     }

@@ -142,6 +142,16 @@ final class Window {
         return edit.screen == null ? getVersion(edit.seq) : edit.screen;
     }
 
+    /** Like {@link #getScreen}, but leaves the work of later entries unchanged, so that no limit depends on a listing. */
+    IdRope peekScreen(Edit edit) {
+        IdRope version = rebuiltVersion;
+        long seq = rebuiltSeq;
+        IdRope screen = getScreen(edit);
+        rebuiltVersion = version;
+        rebuiltSeq = seq;
+        return screen;
+    }
+
     IdRope getVersion(long seq) {
         if (seq == baseSeq) {
             return baseVersion;

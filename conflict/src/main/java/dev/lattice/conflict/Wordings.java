@@ -97,7 +97,7 @@ final class Wordings {
         var search = new Search(party, edit.screen, left, rightId, ids.getLength());
         Match match = previousMatches.get(search);
         dependsOnDisputes = false;
-        match = match == null ? searchScreen(window.getScreen(edit), search) : match;
+        match = match == null ? searchScreen(window.peekScreen(edit), search) : match;
         if (!dependsOnDisputes) {
             matches.put(search, match);
         }

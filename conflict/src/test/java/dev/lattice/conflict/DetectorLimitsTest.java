@@ -33,7 +33,7 @@ class DetectorLimitsTest {
         assertThat(workCounts[4] - workCounts[3])
                 .isLessThan(3 * (workCounts[2] - workCounts[1]) / 2)
                 .isLessThan(2000 * partCount);
-        assertThat(detector.exportCheckpoint().length).isLessThan(200_000);
+        assertThat(Detectors.exportCheckpoint(detector).length).isLessThan(200_000);
     }
 
     @Test
@@ -83,7 +83,7 @@ class DetectorLimitsTest {
     @Test
     void marksAnEditThatIsOlderThanTheReplayLimitWithoutReadingThatFar() {
         MemoryLog log = createTypedLog(1000);
-        var detector = new ConflictDetector(log, Checkpoint.createEmpty(1001), 1001, 100, 0);
+        var detector = Detectors.createDetector(log, Checkpoint.createEmpty(1001), 1001, 100, 0);
         log.appendEdit("bob", Delta.insertAt(0, "Old "), Declaration.createPlain(1, 1, null));
 
         detector.advanceTo(log, 1002);
@@ -130,19 +130,20 @@ class DetectorLimitsTest {
     }
 
     @Test
-    void replacesTheWindowOfABusyRoomWithoutAReplayOrADifference() {
+    void endsTheSegmentsOfABusyRoomWithoutADifferenceAndReadsEachEntryAtMostTwice() {
         MemoryLog log = Room.createLog(8, 3000, 100, 3);
-        ConflictDetector trimmed = ConflictDetector.create(log, 1);
-        trimmed.maxGrowthBytes = 1 << 20;
-        ConflictDetector whole = ConflictDetector.create(log, 1);
+        ConflictDetector segmented = ConflictDetector.create(log, 1);
+        var whole = new ConflictDetector(
+                segmented.getSegmentStart(), new DetectorLimits(100_000, 128, 192 << 20, 32_768, 32_768));
+        long visitedCount = 0;
         for (long seq = 21; seq <= log.getHeadSeq(); seq += 20) {
             whole.advanceTo(log, seq);
             log.visitedCount = 0;
 
-            trimmed.advanceTo(log, seq);
+            segmented.advanceTo(log, seq);
 
-            assertThat(log.visitedCount).as("seq=%d", seq).isEqualTo(20);
-            assertThat(trimmed.listConflicts())
+            visitedCount += log.visitedCount;
+            assertThat(segmented.listConflicts())
                     .extracting(conflict -> List.of(conflict.id(), conflict.start(), conflict.end()))
                     .isEqualTo(whole.listConflicts().stream()
                             .map(conflict -> List.of(conflict.id(), conflict.start(), conflict.end()))
@@ -150,7 +151,8 @@ class DetectorLimitsTest {
         }
 
         assertThat(whole.listConflicts()).isNotEmpty();
-        assertThat(trimmed.estimateHeapBytes()).isLessThan(whole.estimateHeapBytes() / 2);
+        assertThat(visitedCount).isLessThan(2 * log.getHeadSeq());
+        assertThat(segmented.estimateHeapBytes()).isLessThan(whole.estimateHeapBytes() / 2);
     }
 
     @Test
@@ -165,7 +167,7 @@ class DetectorLimitsTest {
                     Set.of());
         }
 
-        ConflictDetector restored = ConflictDetector.restore(log, detector.exportCheckpoint());
+        ConflictDetector restored = ConflictDetector.restore(log, Detectors.exportCheckpoint(detector));
 
         List<OpenConflict> conflicts = restored.listConflicts();
         assertThat(conflicts).hasSize(Passages.MAX_PASSAGE_COUNT);

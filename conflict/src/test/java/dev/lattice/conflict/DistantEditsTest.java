@@ -62,6 +62,7 @@ class DistantEditsTest {
                     .as(() -> "seq=%d of text=%s"
                             .formatted(edit.seq(), log.readContent(1).getText(0, 40)))
                     .isEqualTo(describeDisputes(checkers.get(1)));
+            return true;
         });
         return checkers;
     }

@@ -6,7 +6,7 @@ import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.ReadableVersions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A log in memory, which counts the entries that are read from it. */
@@ -62,9 +62,13 @@ final class MemoryLog implements EditLog {
     }
 
     @Override
-    public void visitEdits(long afterSeq, long lastSeq, Consumer<LoggedEdit> visitor) {
-        visitedCount += lastSeq - afterSeq;
-        edits.subList((int) afterSeq - 1, (int) lastSeq - 1).forEach(visitor);
+    public void visitEdits(long afterSeq, long lastSeq, Predicate<LoggedEdit> visitor) {
+        for (long seq = afterSeq + 1; seq <= lastSeq; seq++) {
+            visitedCount++;
+            if (!visitor.test(getEdit(seq))) {
+                return;
+            }
+        }
     }
 
     /** Returns {@code text} with {@code conflicts} in brackets, and bars for newlines other than the last. */

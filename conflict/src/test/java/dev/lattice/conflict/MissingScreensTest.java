@@ -47,7 +47,7 @@ class MissingScreensTest {
     void marksAnEditWithoutAReplayIfThePendingScreenIsBeyondTheLimit() {
         appendPendingInsert();
         long seq = log.getHeadSeq();
-        var detector = new ConflictDetector(log, Checkpoint.createEmpty(seq), seq, 100, 0);
+        var detector = Detectors.createDetector(log, Checkpoint.createEmpty(seq), seq, 100, 0);
 
         log.appendEdit(
                 "carol",

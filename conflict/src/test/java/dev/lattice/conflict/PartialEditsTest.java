@@ -64,7 +64,7 @@ class PartialEditsTest {
     void marksReturningTextWithoutAReplayBeyondTheLimit() {
         appendEmptyFormat();
         long seq = log.getHeadSeq();
-        var detector = new ConflictDetector(log, Checkpoint.createEmpty(seq), seq, 100, 0);
+        var detector = Detectors.createDetector(log, Checkpoint.createEmpty(seq), seq, 100, 0);
         log.visitedCount = 0;
 
         appendDeletionAndUndo();
@@ -123,7 +123,7 @@ class PartialEditsTest {
     private ConflictDetector restoreDetector() {
         ConflictDetector previous = ConflictDetector.create(log, 1);
         assertThat(formatHead(previous)).doesNotContain("[");
-        return ConflictDetector.restore(log, previous.exportCheckpoint());
+        return ConflictDetector.restore(log, Detectors.exportCheckpoint(previous));
     }
 
     private String formatHead(ConflictDetector detector) {

@@ -39,10 +39,10 @@ class ScheduleTest {
                 if (random.nextInt(3) == 0) {
                     SimulatedOwner owner = schedule.owner;
                     List<String> expected = describeConflicts(owner.detector);
-                    Checkpoint checkpoint = Checkpoint.decode(owner.detector.exportCheckpoint());
+                    Checkpoint checkpoint = Checkpoint.decode(Detectors.exportCheckpoint(owner.detector));
                     // Without a margin, the window starts within these short logs.
-                    owner.detector = new ConflictDetector(
-                            owner.log, checkpoint, checkpoint.seq(), ConflictDetector.MAX_REPLAY_COUNT, 0);
+                    owner.detector = Detectors.createDetector(
+                            owner.log, checkpoint, checkpoint.seq(), DetectorLimits.DEFAULT.maxReplayCount(), 0);
                     assertThat(describeConflicts(owner.detector))
                             .as("seed=%d", seed)
                             .isEqualTo(expected);

@@ -48,9 +48,9 @@ class UndeclaredMovesTest {
         mergeAmounts("Pay ");
         replaceText("carol", "One\n", "Pay 300500 now.\n", "");
         IntStream.range(0, 2000).forEach(index -> replaceText("dave", "End", "", "x"));
-        detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+        detector = ConflictDetector.restore(log, Detectors.exportCheckpoint(detector));
         // A checkpoint also passes on the deletions that precede its detector's window.
-        detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+        detector = ConflictDetector.restore(log, Detectors.exportCheckpoint(detector));
         log.visitedCount = 0;
 
         replaceText("carol", "One", "", " and two");
@@ -122,7 +122,7 @@ class UndeclaredMovesTest {
     void replaysNoEntryBeforeTheMarkBesideAnInsert() {
         IntStream.range(0, 2000).forEach(index -> replaceText("dave", "End", "", "x"));
         mergeLetters();
-        detector = ConflictDetector.restore(log, detector.exportCheckpoint());
+        detector = ConflictDetector.restore(log, Detectors.exportCheckpoint(detector));
         log.visitedCount = 0;
 
         replaceText("carol", "Ox", "", "250");
@@ -278,11 +278,11 @@ class UndeclaredMovesTest {
                         .toLogged(delta, logged, false, ReadableVersions.startAt(readableSeq)));
         detector.advanceTo(log, log.getHeadSeq());
         if (reopens) {
-            detector = new ConflictDetector(
+            detector = Detectors.createDetector(
                     log,
-                    Checkpoint.decode(detector.exportCheckpoint()),
+                    Checkpoint.decode(Detectors.exportCheckpoint(detector)),
                     log.getHeadSeq(),
-                    ConflictDetector.MAX_REPLAY_COUNT,
+                    DetectorLimits.DEFAULT.maxReplayCount(),
                     0);
         }
     }

@@ -61,7 +61,7 @@ class UntrustedDeclarationTest {
         ScheduleTest.listSeeds().forEach(seed -> {
             var random = new SplittableRandom(seed);
             var log = new MemoryLog(Schedule.drawText(random, 3, 4));
-            var detector = new ConflictDetector(log, Checkpoint.createEmpty(1), 1, 1 + random.nextInt(30), 0);
+            var detector = Detectors.createDetector(log, Checkpoint.createEmpty(1), 1, 1 + random.nextInt(30), 0);
             for (long seq = 2; seq < 30; seq++) {
                 Delta delta = drawEdit(random, log.getLength());
                 byte[] outline =
@@ -110,8 +110,12 @@ class UntrustedDeclarationTest {
                     previousEnd = conflict.end();
                 }
                 if (random.nextInt(4) == 0) {
-                    detector = new ConflictDetector(
-                            log, Checkpoint.decode(detector.exportCheckpoint()), seq, 1 + random.nextInt(30), 0);
+                    detector = Detectors.createDetector(
+                            log,
+                            Checkpoint.decode(Detectors.exportCheckpoint(detector)),
+                            seq,
+                            1 + random.nextInt(30),
+                            0);
                 }
             }
         });

@@ -2,6 +2,7 @@ package dev.lattice.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Wordings that a conflict must not offer. */
@@ -20,10 +21,9 @@ class WordingsTest {
     }
 
     @Test
-    void restoresNoWordingOfAnEarlierCheckpointThatIsNoLongerOffered() {
+    void restoresNoWordingThatIsNoLongerOffered() {
         var script = new Script(Scenario.CONTRACT, false).mergeAmounts();
         SimulatedOwner owner = script.owner;
-        owner.detector.exportCheckpoint();
         assertThat(script.formatResult()).endsWith("(a='300' b='500')");
         // The passage keeps its checksum, but its right neighbor gets an ID that neither screen has.
         script.replace(script.a, " USD", "")
@@ -36,6 +36,19 @@ class WordingsTest {
         restoreDetector(owner);
 
         assertThat(script.formatResult()).isEqualTo(expected);
+    }
+
+    @Test
+    void offersTheSameWordingsAfterAnEditBesideThePassageIfASegmentHasEndedBefore() {
+        var whole = new Script(Scenario.CONTRACT, false).mergeAmounts();
+        var segmented = new Script(Scenario.CONTRACT, false).mergeAmounts();
+        segmented.owner.detector.endSegment();
+
+        for (Script script : List.of(whole, segmented)) {
+            script.strike(script.a, script.getMergedAmount()).save();
+        }
+
+        assertThat(segmented.formatResult()).endsWith("(a='300' b='500')").isEqualTo(whole.formatResult());
     }
 
     @Test
@@ -70,6 +83,6 @@ class WordingsTest {
     }
 
     private static void restoreDetector(SimulatedOwner owner) {
-        owner.detector = ConflictDetector.restore(owner.log, owner.detector.exportCheckpoint());
+        owner.detector = ConflictDetector.restore(owner.log, Detectors.exportCheckpoint(owner.detector));
     }
 }

@@ -106,7 +106,12 @@ public final class SequencerNode {
                     shards,
                     activeDocuments,
                     new ConflictWorkers(
-                            environment.loop(), environment.getClusterLevel(), settings, activeDocuments, metrics),
+                            environment.loop(),
+                            environment.getClusterLevel(),
+                            settings,
+                            activeDocuments,
+                            metrics,
+                            environment.metrics()),
                     new CommentWorkers(environment.loop(), environment.getClusterLevel()),
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata(), revocationStore),

@@ -6,6 +6,8 @@ import java.time.Duration;
  * The memory and work limits of a sequencer node.
  *
  * @param cacheBytes the estimated heap of all active documents, above which the least recently edited are evicted
+ * @param conflictBytes the estimated heap of all conflict detectors, their queues and their cached versions. It falls to half
+ *     of this as the active documents fill {@code cacheBytes}
  * @param idleTimeoutMillis how long an active document stays in memory without an edit
  * @param maxTransformEntries how far an edit's {@code baseSeq} may be behind; also the most uncommitted entries of a document
  * @param maxInlineCost the work, in delta components, that one document may do on the event loop without yielding; a
@@ -19,6 +21,7 @@ import java.time.Duration;
  */
 public record SequencerSettings(
         long cacheBytes,
+        long conflictBytes,
         long idleTimeoutMillis,
         int maxTransformEntries,
         int maxInlineCost,
@@ -41,7 +44,7 @@ public record SequencerSettings(
     public static final SequencerSettings DEFAULT =
             new SequencerSettings(384L << 20, 60_000, 16_384, 50_000, 8192, 128L << 20, 256 << 10);
 
-    /** Takes the default upload timeout, and the busy rate of a large machine. */
+    /** Takes the default share for conflicts and upload timeout, and the busy rate of a large machine. */
     public SequencerSettings(
             long cacheBytes,
             long idleTimeoutMillis,
@@ -52,6 +55,7 @@ public record SequencerSettings(
             int maxLiveFrameBytes) {
         this(
                 cacheBytes,
+                computeConflictBytes(cacheBytes),
                 idleTimeoutMillis,
                 maxTransformEntries,
                 maxInlineCost,
@@ -62,17 +66,27 @@ public record SequencerSettings(
                 MAX_USED_CORE_COUNT * BUSY_ENTRIES_PER_CORE_SECOND);
     }
 
+    /** Returns a quarter of the heap, where the cache has three eighths. */
+    private static long computeConflictBytes(long cacheBytes) {
+        return cacheBytes / 3 * 2;
+    }
+
     /** Returns the memory for requests and large edits: a quarter of the heap, where the cache has three eighths. */
     public long getBudgetBytes() {
         return Math.max(cacheBytes, DEFAULT.cacheBytes) / 3 * 2;
     }
 
     public SequencerSettings withCacheBytes(long newCacheBytes) {
-        return withTuning(newCacheBytes, uploadTimeoutMillis, busyEntriesPerSecond);
+        return withTuning(
+                newCacheBytes, computeConflictBytes(newCacheBytes), uploadTimeoutMillis, busyEntriesPerSecond);
+    }
+
+    public SequencerSettings withConflictBytes(long newConflictBytes) {
+        return withTuning(cacheBytes, newConflictBytes, uploadTimeoutMillis, busyEntriesPerSecond);
     }
 
     public SequencerSettings withUploadTimeout(Duration uploadTimeout) {
-        return withTuning(cacheBytes, uploadTimeout.toMillis(), busyEntriesPerSecond);
+        return withTuning(cacheBytes, conflictBytes, uploadTimeout.toMillis(), busyEntriesPerSecond);
     }
 
     public SequencerSettings withCoreCount(int coreCount) {
@@ -80,12 +94,14 @@ public record SequencerSettings(
     }
 
     public SequencerSettings withBusyRate(int entriesPerSecond) {
-        return withTuning(cacheBytes, uploadTimeoutMillis, entriesPerSecond);
+        return withTuning(cacheBytes, conflictBytes, uploadTimeoutMillis, entriesPerSecond);
     }
 
-    private SequencerSettings withTuning(long newCacheBytes, long newUploadTimeoutMillis, int newBusyEntriesPerSecond) {
+    private SequencerSettings withTuning(
+            long newCacheBytes, long newConflictBytes, long newUploadTimeoutMillis, int newBusyEntriesPerSecond) {
         return new SequencerSettings(
                 newCacheBytes,
+                newConflictBytes,
                 idleTimeoutMillis,
                 maxTransformEntries,
                 maxInlineCost,

@@ -61,8 +61,12 @@ final class ConflictFixture {
     }
 
     ConflictFixture(long seed, Channel channel, String text) {
+        this(seed, SequencerSettings.DEFAULT, channel, text);
+    }
+
+    ConflictFixture(long seed, SequencerSettings settings, Channel channel, String text) {
         this.channel = channel;
-        node = new SequencerFixture(seed, SequencerSettings.DEFAULT);
+        node = new SequencerFixture(seed, settings);
         gateway = node.gateway;
         log = node.log;
         node.clusterLevel.raiseTo(channel.featureLevel);

@@ -24,7 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -147,9 +147,12 @@ class ConflictPropertyTest {
         }
 
         @Override
-        public void visitEdits(long afterSeq, long lastSeq, Consumer<LoggedEdit> visitor) {
-            edits.subList((int) afterSeq - 1, (int) Math.max(afterSeq, lastSeq) - 1)
-                    .forEach(visitor);
+        public void visitEdits(long afterSeq, long lastSeq, Predicate<LoggedEdit> visitor) {
+            for (long seq = afterSeq + 1; seq <= lastSeq; seq++) {
+                if (!visitor.test(edits.get((int) seq - 2))) {
+                    return;
+                }
+            }
         }
     }
 }

@@ -302,16 +302,16 @@ class ConflictTest {
     }
 
     @Test
-    void logsADueCheckpointOnlyAfterTheAnswerToAList() {
+    void logsACheckpointOnceEditsPauseAndNotForAList() {
         var fixture = ConflictFixture.createWithConflict(Channel.DECLARED_STREAM);
         fixture.node.runForMillis(3000);
-        // The rounds of these edits are due at 0 ms, with a checkpoint, at 900 ms, and 210 ms after that.
+        // The checkpoint is due a second after the last edit.
         fixture.saveEdit("carol", 1, Delta.insertAt(5, "1"), References.NONE);
         fixture.node.runForMillis(900);
         fixture.saveEdit("dave", 1, Delta.insertAt(5, "2"), References.NONE);
         fixture.node.runForMillis(30);
         fixture.saveEdit("erin", 1, Delta.insertAt(5, "3"), References.NONE);
-        fixture.node.runForMillis(120);
+        fixture.node.runForMillis(900);
         long checkpointCount = countCheckpoints(fixture);
 
         fixture.getOnlyConflict();

@@ -105,11 +105,21 @@ public record ScheduleSettings(
                 Duration.ofMillis(1L << random.nextInt(6)),
                 512 << random.nextInt(8),
                 pickLogSettings(random, 512 << random.nextInt(4)),
-                (random.nextBoolean() ? SMALL_SEQUENCER : SequencerSettings.DEFAULT)
-                        .withUploadTimeout(pickUploadTimeout(random)),
+                pickSequencerSettings(random),
                 new PlacementSettings(Duration.ofSeconds(random.nextInt(6, 10)), Duration.ofSeconds(1), 64, 8, 8),
                 random.nextInt(8) == 0 ? new UserLimits(100, 25) : UserLimits.DEFAULT,
                 deployment);
+    }
+
+    /** A detector takes from a few kilobytes, so a budget of 4 to 256 KiB discards it after some of its tasks, and that of 0 after all. */
+    private static SequencerSettings pickSequencerSettings(RandomGenerator random) {
+        boolean isSmall = random.nextBoolean();
+        Duration uploadTimeout = pickUploadTimeout(random);
+        long timeoutFactor = uploadTimeout.toMillis() / 250;
+        return (isSmall
+                        ? SMALL_SEQUENCER
+                        : SequencerSettings.DEFAULT.withConflictBytes(4096 * timeoutFactor * timeoutFactor))
+                .withUploadTimeout(uploadTimeout);
     }
 
     /** Shorter than many faults, so that expiries race with uploads that are still in progress. */

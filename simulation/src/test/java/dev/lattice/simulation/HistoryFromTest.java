@@ -279,6 +279,8 @@ class HistoryFromTest {
         private void recordStream(String label, ScriptedGateway.Connection connection) {
             assertThat(connection.messages.get(0)).isInstanceOf(ServerMessage.Opened.class);
             List<String> lines = new ArrayList<>();
+            // A notice of conflicts may overtake the entries that a gateway batches.
+            List<String> notices = new ArrayList<>();
             for (ServerMessage message : connection.messages) {
                 if (message instanceof ServerMessage.Edits edits) {
                     for (int index = 0; index < edits.entries().size(); index++) {
@@ -300,10 +302,14 @@ class HistoryFromTest {
                                     HexFormat.of().formatHex(opened.resumeToken()))
                             .toString());
                 } else if (!(message instanceof ServerMessage.Heartbeat || message instanceof ServerMessage.Comments)) {
-                    lines.add(message.getClass().getSimpleName() + " "
-                            + HexFormat.of().formatHex(message.toBytes()));
+                    (message instanceof ServerMessage.ConflictsChanged || message instanceof ServerMessage.Marks
+                                    ? notices
+                                    : lines)
+                            .add(message.getClass().getSimpleName() + " "
+                                    + HexFormat.of().formatHex(message.toBytes()));
                 }
             }
+            lines.addAll(notices);
             answers.put(label, String.join("\n", lines));
         }
     }

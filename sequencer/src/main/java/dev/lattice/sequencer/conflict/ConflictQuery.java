@@ -18,10 +18,6 @@ public record ConflictQuery(
         return new ConflictQuery(null, true, handler, onFailure);
     }
 
-    ConflictQuery withoutEdit() {
-        return new ConflictQuery(null, needsCommit, handler, onFailure);
-    }
-
     /** Receives the conflicts of version {@code seq} on the event loop. */
     public interface Handler {
         /**

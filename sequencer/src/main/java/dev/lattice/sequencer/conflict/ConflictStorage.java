@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.conflict.ConflictDetector;
+import dev.lattice.conflict.ConflictDetector.SegmentStart;
 import dev.lattice.protocol.Feature;
 import dev.lattice.store.ConflictReader;
 import dev.lattice.store.LogRecord;
@@ -11,9 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Knows what the log has of one document's conflicts, and creates the records that update it: a checkpoint of the detector. */
+/** Knows what the log has of one document's conflicts, and creates the records that update it: the start of the detector's segment. */
 final class ConflictStorage {
-    /** Conflicts that have only moved are stored again after this many entries, which bounds what a load replays. */
+    /** An idle segment in which conflicts have only moved is ended if it has this many entries, which bounds what a load replays. */
     private static final int MAX_UNSTORED_ENTRY_COUNT = 256;
     /** The same for the marks that only release 0.4.0 reads. */
     static final int MAX_UNMIRRORED_ENTRY_COUNT = 4096;
@@ -26,10 +27,11 @@ final class ConflictStorage {
     /** Null once the log has a checkpoint of feature level 5. */
     private @Nullable MarkMirror mirror;
 
+    /** The last checkpoint of the log. */
+    private SegmentStart storedStart = SegmentStart.decode(new byte[0]);
+
     private boolean hasStoredDisputes;
-    private long storedSeq;
     private long mirroredSeq;
-    private long storedRevision;
 
     ConflictStorage(String documentId) {
         this.documentId = documentId;
@@ -42,7 +44,8 @@ final class ConflictStorage {
         MarkMirror.Loaded loaded = mirror == null
                 ? new MarkMirror.Loaded(checkpoint.orElseThrow(), List.of(), List.of())
                 : mirror.loadState(stored);
-        hasStoredDisputes = loaded.checkpoint().length > 0 || !loaded.newMarks().isEmpty();
+        storedStart = SegmentStart.decode(loaded.checkpoint());
+        hasStoredDisputes = storedStart.hasDisputes() || !loaded.newMarks().isEmpty();
         return loaded;
     }
 
@@ -51,11 +54,13 @@ final class ConflictStorage {
         return mirror != null;
     }
 
-    /** {@code detector} has the stored state, or the first version of it. */
-    void recordLoad(ConflictDetector detector) {
-        storedSeq = detector.getSeq();
-        mirroredSeq = storedSeq;
-        storedRevision = detector.getRevision();
+    SegmentStart getStoredStart() {
+        return storedStart;
+    }
+
+    /** The detector starts at version {@code seq}. */
+    void recordLoad(long seq) {
+        mirroredSeq = seq;
     }
 
     void recordChange(long conflictId) {
@@ -69,39 +74,59 @@ final class ConflictStorage {
                 && (mirror == null || !mirror.hasOpenMark(conflictId));
     }
 
-    /** Returns whether {@link #createRecords} would store anything about {@code detector}. */
-    boolean isOutdated(ConflictDetector detector) {
-        return detector.getRevision() != storedRevision
-                || !changedIds.isEmpty()
-                || (detector.getSeq() - storedSeq >= MAX_UNSTORED_ENTRY_COUNT && detector.needsEveryEntry());
+    /** Returns whether the log stores conflicts for release 0.4.0 too, which takes a detector at the start of its segment. */
+    boolean storesMarks(int featureLevel) {
+        return mirror != null && !Feature.DECLARATIONS.isEnabledAt(featureLevel);
     }
 
-    /** Returns records of which a failover may keep any prefix. The caller must log all, or discard this object. Blocks. */
-    List<LogRecord> createRecords(ConflictReader stored, ConflictDetector detector, int featureLevel) {
+    /** Returns whether the segment of {@code detector} should end before its document becomes idle. */
+    boolean isOutdated(ConflictDetector detector, int featureLevel) {
+        SegmentStart start = detector.getSegmentStart();
+        return detector.hasChangedDisputes()
+                || (storesMarks(featureLevel) && !changedIds.isEmpty())
+                || (start.needsEveryEntry()
+                        && detector.getSeq() > start.seq()
+                        && (detector.getSeq() - start.seq() >= MAX_UNSTORED_ENTRY_COUNT
+                                || !detector.needsEveryEntry()));
+    }
+
+    /**
+     * Returns the records that store the start of the segment of {@code detector}. A failover may keep any prefix of them. The caller must
+     * log all, or discard this object. Blocks.
+     *
+     * @param needsCheckpoint whether to log one even without disputes. Its version stops a new owner from finding a dismissed conflict again
+     */
+    List<LogRecord> createRecords(
+            ConflictReader stored, ConflictDetector detector, boolean needsCheckpoint, int featureLevel) {
         List<LogRecord> records = new ArrayList<>();
-        boolean hasDisputes = hasStoredDisputes || detector.hasDisputes();
-        if (mirror != null && !Feature.DECLARATIONS.isEnabledAt(featureLevel)) {
+        SegmentStart start = detector.getSegmentStart();
+        boolean storesCheckpoint = needsCheckpoint || hasStoredDisputes || start.hasDisputes();
+        if (mirror != null && storesMarks(featureLevel)) {
             boolean storesAll = detector.getSeq() - mirroredSeq >= MAX_UNMIRRORED_ENTRY_COUNT;
             records.addAll(mirror.createRecords(
                     stored,
                     detector,
-                    hasDisputes && isOutdated(detector),
+                    storesCheckpoint,
                     conflictId -> storesAll || changedIds.contains(conflictId),
                     usedIds));
             mirroredSeq = storesAll ? detector.getSeq() : mirroredSeq;
-        } else if (hasDisputes && (mirror != null || isOutdated(detector))) {
-            records.add(new LogRecord.DisputeCheckpoint(
-                    documentId, detector.hasDisputes() ? detector.exportCheckpoint() : new byte[0]));
+        } else if (storesCheckpoint) {
+            records.add(new LogRecord.DisputeCheckpoint(documentId, start.checkpoint()));
             mirror = null;
         }
         if (!records.isEmpty()) {
-            hasStoredDisputes = detector.hasDisputes();
-            storedSeq = detector.getSeq();
+            hasStoredDisputes = start.hasDisputes();
+            storedStart = start;
         }
+        changedIds.clear();
+        return records;
+    }
+
+    /** Returns the records of the IDs that were used or have ended. They must follow those of {@link #createRecords}. */
+    List<LogRecord> createRemovals() {
+        List<LogRecord> records = new ArrayList<>();
         usedIds.forEach(id -> records.add(new LogRecord.ConflictResolution(documentId, id)));
         usedIds.clear();
-        changedIds.clear();
-        storedRevision = detector.getRevision();
         return records;
     }
 }

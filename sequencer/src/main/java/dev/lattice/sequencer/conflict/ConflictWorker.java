@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.conflict.WorkLimitException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
@@ -10,6 +11,7 @@ import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.DocumentReader;
+import dev.lattice.store.DocumentVersion;
 import dev.lattice.store.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The only writer of one document's conflicts. It works in <em>rounds</em>: off the event loop, its {@link ConflictChecker} advances to
  * the committed version. Then it logs the result, announces the changes and answers the queries.
  *
- * <p>Conflicts follow from the stored state and the entries after it, so a new owner finds the same ones. They are therefore logged only
- * once a second, unless a request changes them or depends on the log.
+ * <p>Conflicts follow from the logged start of the detector's segment and the entries after it, so a new owner finds the same ones. The start
+ * is logged when a segment ends: by its entries, by a request that changes the conflicts or depends on the log, or when the rounds pause.
  */
 final class ConflictWorker implements DocumentLog.Listener {
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -36,10 +38,14 @@ final class ConflictWorker implements DocumentLog.Listener {
     /** Lets many requests share a round. */
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    private static final long STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** The segment of a document without edits ends after this time, so that no later load repeats its checks. */
+    private static final long STORE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A request does not wait for a checkpoint and its commit, unless requests leave no other round for that. */
-    private static final long AWAITED_STORE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A round of a released detector checks its segment again, so it waits for as many new entries, or for this long. */
+    private static final long RELEASED_ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** About 0.3 s. A check that takes longer continues within the share of the user whose entry has caused it. */
+    private static final long MAX_SHARED_WORK_COUNT = 3_000_000;
 
     private static final long DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -47,7 +53,7 @@ final class ConflictWorker implements DocumentLog.Listener {
 
     private static final int MAX_QUERY_COUNT = 10_000;
 
-    /** After so many entries that need no check, a detector follows them if it must, and is otherwise replaced at the next check. */
+    /** After so many entries that need no check, a detector follows them if it must, and otherwise ends its segment. */
     private static final int MAX_UNCHECKED_ENTRY_COUNT = 256;
 
     private static final int MAX_DISPUTED_UNCHECKED_COUNT = 4096;
@@ -56,7 +62,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     private final DocumentLog document;
     private final EventLoop loop;
     private final MarkAnnouncer announcer;
-    private final UncheckedEdits uncheckedEdits = new UncheckedEdits();
+    private final UncheckedEdits uncheckedEdits;
 
     /** Null until the first round, and after a failure. Only the running round uses it. */
     private @Nullable ConflictChecker checker;
@@ -70,8 +76,12 @@ final class ConflictWorker implements DocumentLog.Listener {
     private long timerNanos;
     private long lastRoundNanos;
     private long lastQueryRoundNanos;
-    private long lastStoreNanos;
+
+    /** The end of the last round that has checked an entry. */
+    private long lastCheckNanos;
+
     private long lastCommitNanos;
+    private long lastEditNanos;
     private long retryNanos;
     private boolean isRunning;
     private boolean isStopped;
@@ -81,11 +91,13 @@ final class ConflictWorker implements DocumentLog.Listener {
         this.document = document;
         loop = workers.loop;
         announcer = new MarkAnnouncer(document, workers.metrics);
+        uncheckedEdits = new UncheckedEdits(workers.queuedBytes);
         long nowNanos = loop.getNanoTime();
-        lastStoreNanos = nowNanos - AWAITED_STORE_INTERVAL_NANOS;
+        lastCheckNanos = nowNanos;
         lastRoundNanos = nowNanos - ROUND_INTERVAL_NANOS;
         lastQueryRoundNanos = lastRoundNanos;
         lastCommitNanos = nowNanos;
+        lastEditNanos = nowNanos;
         retryNanos = nowNanos;
         document.addListener(this);
     }
@@ -102,6 +114,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     @Override
     public void onEditCommitted(LogRecord.Edit edit) {
         uncheckedEdits.addEdit(edit);
+        lastEditNanos = loop.getNanoTime();
         if (edit.seq() % MAX_UNCHECKED_ENTRY_COUNT == 0 && !document.hasPendingCheck() && canSkipEntries(edit.seq())) {
             uncheckedEdits.removeThrough(edit.seq() - MAX_UNCHECKED_ENTRY_COUNT / 2);
         }
@@ -148,7 +161,7 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     private long getIdleTimeoutNanos() {
-        return workers.isOverBudget() ? 2 * ROUND_INTERVAL_NANOS : IDLE_TIMEOUT_NANOS;
+        return workers.detectors.isOverBudget() ? 2 * ROUND_INTERVAL_NANOS : IDLE_TIMEOUT_NANOS;
     }
 
     /** Returns {@code Long.MAX_VALUE} if no round is needed. */
@@ -173,9 +186,24 @@ final class ConflictWorker implements DocumentLog.Listener {
                                 || uncheckedEdits.mayChangeConflict(document.getCommittedSeq())))) {
             long intervalNanos = ROUND_INTERVAL_NANOS
                     + INTERVAL_NANOS_PER_CONFLICT * result.conflicts().size();
-            return lastRoundNanos + Math.min(intervalNanos, MAX_ROUND_INTERVAL_NANOS) - nowNanos;
+            long roundNanos = lastRoundNanos + Math.min(intervalNanos, MAX_ROUND_INTERVAL_NANOS);
+            if (checker != null
+                    && !announcer.hasChanges()
+                    && entryCount + MAX_UNCHECKED_ENTRY_COUNT < result.seq() - result.segmentStartSeq()
+                    && workers.detectors.isReleased(checker)) {
+                roundNanos = Math.max(
+                        roundNanos,
+                        Math.min(lastRoundNanos + RELEASED_ROUND_INTERVAL_NANOS, lastEditNanos + STORE_DELAY_NANOS));
+            }
+            return roundNanos - nowNanos;
         }
-        return result.isStored() ? Long.MAX_VALUE : lastStoreNanos + STORE_INTERVAL_NANOS - nowNanos;
+        return result.isStored() ? Long.MAX_VALUE : findSegmentEndDelay(nowNanos);
+    }
+
+    /** Returns the time until the segment is ended because no entries, or none that need a check, have followed. */
+    private long findSegmentEndDelay(long nowNanos) {
+        long endNanos = Math.min(lastEditNanos + STORE_DELAY_NANOS, lastCheckNanos + getIdleTimeoutNanos());
+        return canSkipEntries(document.getCommittedSeq()) ? Math.min(0, endNanos - nowNanos) : endNanos - nowNanos;
     }
 
     private void startRound() {
@@ -191,11 +219,19 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     private void runRound() {
-        long storeIntervalNanos = runningQueries.isEmpty() ? STORE_INTERVAL_NANOS : AWAITED_STORE_INTERVAL_NANOS;
-        boolean storesState = runningQueries.stream().anyMatch(ConflictQuery::needsCommit)
-                || loop.getNanoTime() - lastStoreNanos >= storeIntervalNanos;
+        Result result = lastResult;
+        long seq = document.getCommittedSeq();
+        boolean isIdle = result != null
+                && !result.isStored()
+                && result.repair() == null
+                && document.getCommittedHead().conflicts().reportedSeq() <= result.seq()
+                // A request does not wait for a checkpoint and its commit, unless requests leave no other round for
+                // that.
+                && findSegmentEndDelay(loop.getNanoTime()) <= (runningQueries.isEmpty() ? 0 : -STORE_DELAY_NANOS);
+        boolean endsSegment =
+                isIdle || runningQueries.stream().anyMatch(query -> query.needsCommit() && query.edit() == null);
         var round = new Round(
-                document.getCommittedSeq(),
+                result != null && isIdle && runningQueries.isEmpty() && !result.needsEveryEntry() ? result.seq() : seq,
                 document.getCommittedHead().conflicts(),
                 document.getLastOriginalsSeq(),
                 workers.activeDocuments.listRecentVersions(document),
@@ -204,11 +240,8 @@ final class ConflictWorker implements DocumentLog.Listener {
                         .map(ConflictQuery::edit)
                         .filter(Objects::nonNull)
                         .toList(),
-                storesState,
+                endsSegment,
                 workers.clusterLevel.getLevel());
-        if (checker != null && canSkipEntries(round.seq())) {
-            checker = null;
-        }
         ConflictChecker loaded = checker;
         if (loaded != null) {
             checkNextBatch(loaded, round);
@@ -217,7 +250,11 @@ final class ConflictWorker implements DocumentLog.Listener {
         runTask(Job.NO_USER, selectTaskClass(), reader -> {
             var newChecker = new ConflictChecker(document.getDocumentId(), reader, round);
             return () -> {
+                if (isStopped) {
+                    return;
+                }
                 checker = newChecker;
+                workers.detectors.addChecker(newChecker);
                 if (newChecker.hasUnaddedMarks()) {
                     announcer.announceLoss();
                 }
@@ -226,13 +263,11 @@ final class ConflictWorker implements DocumentLog.Listener {
         });
     }
 
-    /** Without an open conflict, a new checker that starts at the first entry which needs a check costs less than a long replay. */
+    /** Without an open conflict, a new segment that starts at the first entry which needs a check costs less than a long replay. */
     private boolean canSkipEntries(long seq) {
         Result result = lastResult;
         return result != null
-                && result.isStored()
                 && !result.needsEveryEntry()
-
                 // A new detector may have to replay from the deletion of disputed text.
                 && seq - result.seq()
                         > (result.hasDisputes() ? MAX_DISPUTED_UNCHECKED_COUNT : MAX_UNCHECKED_ENTRY_COUNT);
@@ -251,23 +286,41 @@ final class ConflictWorker implements DocumentLog.Listener {
     }
 
     private void checkNextBatch(ConflictChecker loaded, Round round) {
-        runTask(Job.NO_USER, selectTaskClass(), reader -> {
-            EditBatch batch = loaded.readBatch(reader, round);
-            Function<DocumentReader, Runnable> check = laterReader -> {
-                Result result = loaded.checkBatch(laterReader, round, batch);
-                return () -> {
-                    workers.metrics.recordChecks(batch.edits.size());
-                    if (result == null) {
-                        checkNextBatch(loaded, round);
-                    } else {
-                        logResult(round, result);
-                    }
-                };
-            };
-            return batch.findCostlyUser()
-                    .<Runnable>map(user -> () -> runTask(user, TaskClass.COSTLY_CHECK, check))
-                    .orElseGet(() -> check.apply(reader));
+        runBatch(Job.NO_USER, selectTaskClass(), loaded, round);
+    }
+
+    private void runBatch(String user, TaskClass taskClass, ConflictChecker loaded, Round round) {
+        long nowNanos = loop.getNanoTime();
+        workers.updateBudget();
+        runTask(user, taskClass, reader -> {
+            workers.detectors.startTask(loaded);
+            Runnable continuation = checkBatch(reader, loaded, round, taskClass == TaskClass.COSTLY_CHECK);
+            workers.detectors.finishTask(loaded, nowNanos);
+            return continuation;
         });
+    }
+
+    /** Runs off the event loop, and returns what follows on it. A costly batch is read again, so that no waiting task holds one. */
+    private Runnable checkBatch(DocumentReader reader, ConflictChecker loaded, Round round, boolean isCostly) {
+        EditBatch batch = loaded.readBatch(reader, round);
+        String costlyUser = isCostly ? null : batch.findCostlyUser().orElse(null);
+        if (costlyUser != null) {
+            return () -> runBatch(costlyUser, TaskClass.COSTLY_CHECK, loaded, round);
+        }
+        try {
+            Result result = loaded.checkBatch(reader, round, batch, isCostly ? Long.MAX_VALUE : MAX_SHARED_WORK_COUNT);
+            int entryCount = batch.edits.size();
+            return () -> {
+                workers.metrics.recordChecks(entryCount);
+                if (result == null) {
+                    checkNextBatch(loaded, round);
+                } else {
+                    logResult(result);
+                }
+            };
+        } catch (WorkLimitException exception) {
+            return () -> runBatch(exception.getUser(), TaskClass.COSTLY_CHECK, loaded, round);
+        }
     }
 
     /** Runs {@code task} within the share of {@code user}, and then its result on the event loop. */
@@ -297,16 +350,13 @@ final class ConflictWorker implements DocumentLog.Listener {
         });
     }
 
-    private void logResult(Round round, Result result) {
+    private void logResult(Result result) {
         for (LogRecord record : result.records()) {
             if (isStopped || !document.canAppend()) {
                 handleFailure(Failures.createBacklogFull());
                 return;
             }
             document.appendRecord(record);
-        }
-        if (round.storesState()) {
-            lastStoreNanos = loop.getNanoTime();
         }
         if (result.records().isEmpty()) {
             finishRound(result);
@@ -319,13 +369,18 @@ final class ConflictWorker implements DocumentLog.Listener {
         if (isStopped) {
             return;
         }
-        setResult(result);
+        if (lastResult == null || lastResult.seq() < result.seq()) {
+            lastCheckNanos = loop.getNanoTime();
+        }
+        lastResult = result;
+        List<DocumentVersion> versions = workers.activeDocuments.listRecentVersions(document);
+        uncheckedEdits.removeThrough(Math.min(
+                result.seq(),
+                versions.isEmpty() ? Long.MAX_VALUE : versions.get(0).seq()));
         uncheckedEdits.setConflicts(result.seq(), result.conflicts());
         announcer.addChanges(result.changedIds());
         if (result.repair() != null) {
             // The copies are marked until the repair is checked, and nobody needs to see that.
-            runningQueries =
-                    runningQueries.stream().map(ConflictQuery::withoutEdit).toList();
             document.releaseEdits();
             new RepairSubmitter(workers.activeDocuments, document, this::continueRound)
                     .submitRepair(result.seq(), result.repair());
@@ -374,8 +429,7 @@ final class ConflictWorker implements DocumentLog.Listener {
         if (isStopped) {
             return;
         }
-        checker = null;
-        setResult(null);
+        discardChecker();
         lastRoundNanos = loop.getNanoTime();
         retryNanos = lastRoundNanos + RETRY_NANOS;
         document.releaseEdits();
@@ -393,10 +447,12 @@ final class ConflictWorker implements DocumentLog.Listener {
         queries.forEach(query -> query.onFailure().accept(failure));
     }
 
-    private void setResult(@Nullable Result result) {
-        workers.addHeapBytes(
-                (result == null ? 0 : result.heapBytes()) - (lastResult == null ? 0 : lastResult.heapBytes()));
-        lastResult = result;
+    private void discardChecker() {
+        if (checker != null) {
+            workers.detectors.removeChecker(checker);
+        }
+        checker = null;
+        lastResult = null;
     }
 
     private void cancelTimer() {
@@ -409,7 +465,8 @@ final class ConflictWorker implements DocumentLog.Listener {
     private void stop() {
         isStopped = true;
         cancelTimer();
-        setResult(null);
+        discardChecker();
+        uncheckedEdits.removeThrough(document.getCommittedSeq());
         workers.removeWorker(document);
         document.removeListener(this);
     }

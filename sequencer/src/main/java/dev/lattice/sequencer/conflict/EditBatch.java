@@ -2,14 +2,11 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.conflict.LoggedEdit;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Declaration;
-import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
-import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.store.DocumentReader;
-import dev.lattice.store.LogRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +24,9 @@ final class EditBatch {
 
     final List<LoggedEdit> edits = new ArrayList<>();
 
+    /** Whether an edit has originals that only its pending check stores, so that a reload would lack them. */
+    boolean hasPendingOriginals;
+
     private final long afterSeq;
     private final long cachedSeq;
     private final Map<String, Long> costsByUser = new LinkedHashMap<>();
@@ -40,20 +40,20 @@ final class EditBatch {
         this.oldestSeq = afterSeq;
     }
 
-    /** Reads entries through {@code maxSeq}, or fewer, and takes the last from {@code lastEdits}, which end there. Blocks. */
-    void readEdits(DocumentReader reader, List<LogRecord.Edit> lastEdits, long maxSeq, boolean mayHavePendingChecks) {
+    /** Reads entries through {@code maxSeq}, or fewer. Blocks. */
+    void readEdits(StoredEditLog log, long maxSeq, boolean mayHavePendingChecks) {
         long[] lastSeq = {Math.min(maxSeq, afterSeq + MAX_ENTRY_COUNT)};
         Map<Long, Originals> pendingOriginals = new HashMap<>();
         if (mayHavePendingChecks) {
             long[] originalsBytes = {0};
-            reader.getConflicts().visitPendingChecks(afterSeq, lastSeq[0], check -> {
+            log.reader.getConflicts().visitPendingChecks(afterSeq, lastSeq[0], check -> {
                 pendingOriginals.put(check.seq(), check.originals());
                 originalsBytes[0] += check.originals().encoded().length;
                 lastSeq[0] = originalsBytes[0] < MAX_BYTES ? lastSeq[0] : check.seq();
                 return check.seq() < lastSeq[0];
             });
         }
-        DocumentReader.EditVisitor visitor = (seq, entry, provenance) -> {
+        log.visitEntries(afterSeq, lastSeq[0], (seq, entry, provenance) -> {
             // Only an entry of release 0.4.0 has a pending check and no provenance.
             Originals originals = provenance.isEmpty() ? pendingOriginals.get(seq) : null;
             LoggedEdit edit = StoredEditLog.decodeEdit(
@@ -62,22 +62,20 @@ final class EditBatch {
                     + provenance.getByteCount()
                     + (originals == null ? 0 : originals.encoded().length);
             edits.add(edit);
+            hasPendingOriginals |= originals != null;
             addCost(edit.user(), editBytes + countRemovedOrFormatted(edit.delta()), findOldestSeq(edit));
             byteCount += editBytes;
             return byteCount < MAX_BYTES;
-        };
-        long storedSeq = maxSeq - lastEdits.size();
-        if (afterSeq < storedSeq) {
-            reader.visitEdits(afterSeq, Math.min(storedSeq, lastSeq[0]), visitor);
-        }
-        while (getLastSeq() >= storedSeq && getLastSeq() < lastSeq[0] && byteCount < MAX_BYTES) {
-            LogRecord.Edit edit = lastEdits.get((int) (getLastSeq() - storedSeq));
-            visitor.visitEdit(edit.seq(), Entry.readFrom(new ByteReader(edit.entry())), edit.provenance());
-        }
+        });
+    }
+
+    /** Charges {@code user} for {@code mark}. The replay for an earlier version has no work limit of its own, so it counts as costly. */
+    void addMark(String user, Conflict mark) {
+        addCost(user, mark.end() - mark.start() + (mark.seq() < getLastSeq() ? MAX_SHARED_COST + 1 : 0), mark.seq());
     }
 
     /** Charges {@code user} for {@code cost}, and for a replay from version {@code namedSeq}. */
-    void addCost(String user, long cost, long namedSeq) {
+    private void addCost(String user, long cost, long namedSeq) {
         costsByUser.merge(user, cost + Math.max(0, cachedSeq - namedSeq), Long::sum);
         oldestSeq = Math.min(oldestSeq, namedSeq);
     }

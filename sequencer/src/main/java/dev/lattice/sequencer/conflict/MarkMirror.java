@@ -29,7 +29,7 @@ final class MarkMirror {
     private static final long MAX_LOADED_WORDING_BYTES = 8 << 20;
 
     /**
-     * @param checkpoint empty if it has no dispute
+     * @param checkpoint may be empty if it has no dispute
      * @param dismissedIds the conflicts of {@code checkpoint} whose marks an earlier release has removed
      * @param newMarks the open and ended marks that an earlier release has stored after {@code checkpoint}
      */
@@ -96,7 +96,7 @@ final class MarkMirror {
     }
 
     /**
-     * Returns the checkpoint of {@code detector} and then the changed marks, or no record if neither is needed. Blocks.
+     * Returns the checkpoint of {@code detector}, which is at the start of its segment, and then the changed marks, or no record if neither is needed. Blocks.
      *
      * @param storesCheckpoint whether the checkpoint is needed even if no mark has changed
      * @param isChanged tells the IDs of the conflicts to store again
@@ -132,7 +132,7 @@ final class MarkMirror {
         removedIds.addAll(endedIds);
         if (storesCheckpoint || !records.isEmpty() || !endedIds.isEmpty()) {
             byte[] encoded = new ByteWriter()
-                    .writeBytes(detector.hasDisputes() ? detector.exportCheckpoint() : new byte[0])
+                    .writeBytes(detector.getSegmentStart().checkpoint())
                     .writeList(
                             conflicts,
                             (writer, conflict) -> writer.writeVarint(conflict.conflictId)

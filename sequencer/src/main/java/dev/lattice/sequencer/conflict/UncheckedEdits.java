@@ -5,29 +5,42 @@ import dev.lattice.conflict.OpenConflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.document.ByteBudget;
 import dev.lattice.store.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The last committed edits that no round has checked, so that the next one need not read them from storage. */
+/**
+ * The last committed edits: those that no round has checked, and those that the next segment is likely to replay. It saves reads from
+ * storage, and drops what does not fit the node's budget.
+ */
 final class UncheckedEdits {
-    private static final int MAX_COUNT = 8192;
-    private static final int MAX_BYTES = 1 << 20;
+    private static final int MAX_BYTES = 4 << 20;
+    private static final int HEAP_BYTES_PER_EDIT = 160;
 
     private final List<LogRecord.Edit> edits = new ArrayList<>();
     private final ChangeTracker tracker = new ChangeTracker(ConflictDetector.MAX_WORD_LENGTH);
+    private final ByteBudget budget;
     private long byteCount;
 
     /** The last entry that {@link #tracker} has. */
     private long trackedSeq;
 
+    UncheckedEdits(ByteBudget budget) {
+        this.budget = budget;
+    }
+
     /** {@code edit} must follow the last one. */
     void addEdit(LogRecord.Edit edit) {
-        edits.add(edit);
-        byteCount += countBytes(edit);
-        if (edits.size() > MAX_COUNT || byteCount > MAX_BYTES) {
-            removeThrough(edit.seq());
+        int editBytes = countBytes(edit);
+        while (byteCount + editBytes > MAX_BYTES || !budget.tryReserve(editBytes)) {
+            if (edits.isEmpty()) {
+                return;
+            }
+            removeThrough(edits.get(edits.size() / 2).seq());
         }
+        edits.add(edit);
+        byteCount += editBytes;
     }
 
     void removeThrough(long seq) {
@@ -36,13 +49,15 @@ final class UncheckedEdits {
                 : (int) Math.max(
                         0, Math.min(edits.size(), seq + 1 - edits.get(0).seq()));
         List<LogRecord.Edit> removed = edits.subList(0, count);
-        removed.forEach(edit -> byteCount -= countBytes(edit));
+        long removedBytes =
+                removed.stream().mapToLong(UncheckedEdits::countBytes).sum();
+        byteCount -= removedBytes;
+        budget.releaseBytes(removedBytes);
         removed.clear();
     }
 
     /** Records that a round has found {@code conflicts} in version {@code seq}. */
     void setConflicts(long seq, List<OpenConflict> conflicts) {
-        removeThrough(seq);
         tracker.setConflicts(conflicts);
         trackedSeq = seq;
     }
@@ -66,7 +81,8 @@ final class UncheckedEdits {
     }
 
     private static int countBytes(LogRecord.Edit edit) {
-        return edit.entry().length
+        return HEAP_BYTES_PER_EDIT
+                + edit.entry().length
                 + edit.provenance().getByteCount()
                 + edit.originals().encoded().length;
     }

@@ -116,6 +116,10 @@ public final class ActiveDocuments {
         }
     }
 
+    public long getHeapBytes() {
+        return heapBytes;
+    }
+
     public ByteBudget getWaitingBytes() {
         return waitingBytes;
     }

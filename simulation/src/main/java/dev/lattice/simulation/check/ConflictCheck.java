@@ -1,12 +1,12 @@
 package dev.lattice.simulation.check;
 
 import dev.lattice.conflict.ConflictDetector;
+import dev.lattice.conflict.ConflictDetector.SegmentStart;
 import dev.lattice.conflict.LoggedEdit;
 import dev.lattice.conflict.OpenConflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.sequencer.conflict.CachedVersions;
 import dev.lattice.sequencer.conflict.ConflictChecker;
 import dev.lattice.sequencer.conflict.StoredEditLog;
 import dev.lattice.store.AttachedProvenances;
@@ -14,14 +14,21 @@ import dev.lattice.store.DocumentReader;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that no fault loses a check or a conflict: the stored state must give what one detector finds in the whole log. */
+/**
+ * Checks that no fault loses a check or a conflict: the stored state must give what one detector finds in the whole log. Each
+ * checkpoint, with its IDs, users and wordings, must also be the one that a new owner would have logged, however its owner was discarded.
+ */
 final class ConflictCheck {
     private final String documentId;
     private final NavigableMap<Long, LogRecord> recordsByLogIndex = new TreeMap<>();
@@ -68,12 +75,9 @@ final class ConflictCheck {
         if (!pendingSeqs.isEmpty()) {
             throw createViolation("has not checked the entries " + pendingSeqs);
         }
-        var reader = new DocumentReader(
-                new StoredDocument(documentId, value -> () -> value),
-                0,
-                documentId,
-                List.copyOf(recordsByLogIndex.values()));
-        var log = new StoredEditLog(reader, new CachedVersions(), edits);
+        checkCheckpoints();
+        DocumentReader reader = createReader(recordsByLogIndex.values());
+        var log = new StoredEditLog(reader, edits);
         ConflictDetector detector = ConflictDetector.create(log, 1);
         detector.advanceTo(log, edits.size() + 1L);
         List<OpenConflict> expected = detector.listConflicts();
@@ -84,6 +88,41 @@ final class ConflictCheck {
                     .formatted(describeConflicts(actual), describeConflicts(expected), isSealed));
         }
         return expected.size();
+    }
+
+    private void checkCheckpoints() {
+        // The first checkpoint after the marks of feature level 4 also depends on the version of its load.
+        boolean followsMarks = false;
+        for (Map.Entry<Long, LogRecord> entry : recordsByLogIndex.entrySet()) {
+            followsMarks |= entry.getValue() instanceof LogRecord.ConflictReport;
+            if (entry.getValue() instanceof LogRecord.DisputeCheckpoint checkpoint) {
+                if (!followsMarks) {
+                    checkCheckpoint(entry.getKey(), checkpoint.bytes());
+                }
+                followsMarks = false;
+            }
+        }
+    }
+
+    private void checkCheckpoint(long logIndex, byte[] actual) {
+        long seq = SegmentStart.decode(actual).seq();
+        ConflictDetector detector = ConflictChecker.loadDetector(
+                documentId, createReader(recordsByLogIndex.headMap(logIndex).values()), seq);
+        detector.endSegment();
+        byte[] expected = detector.getSegmentStart().checkpoint();
+        if (!Arrays.equals(actual, expected)) {
+            throw createViolation("has the checkpoint %s of seq=%d at logIndex=%d, but a new owner would have logged %s"
+                    .formatted(
+                            HexFormat.of().formatHex(actual),
+                            seq,
+                            logIndex,
+                            HexFormat.of().formatHex(expected)));
+        }
+    }
+
+    private DocumentReader createReader(Collection<LogRecord> records) {
+        return new DocumentReader(
+                new StoredDocument(documentId, value -> () -> value), 0, documentId, List.copyOf(records));
     }
 
     private static List<String> describeConflicts(List<OpenConflict> conflicts) {
