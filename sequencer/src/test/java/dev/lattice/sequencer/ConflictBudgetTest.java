@@ -73,6 +73,19 @@ class ConflictBudgetTest {
         assertThat(rooms.node.getMetric("conflict.bytes")).isZero();
     }
 
+    @Test
+    void stopsCheckingTheUndeclaredWordsOfOneClientOnceEarlierChecksHaveFoundNothing() {
+        var fixture = new ConflictFixture(Channel.UNDECLARED_STREAM, "Pay 250 now, and deliver later");
+        fixture.replaceText("alice", 1, "Pay", "Owe");
+        fixture.replaceText("bob", 1, "later", "soon");
+        for (int count = 0; count < 2000; count++) {
+            fixture.saveEdit("agent", fixture.getSeq(), Delta.insertAt(0, "word "), Declaration.References.NONE);
+            fixture.node.runForMillis(20);
+        }
+
+        assertThat(fixture.node.getMetric("conflict.checks")).isBetween(1L, 100L);
+    }
+
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("lattice.conflictSeeds", 30));
     }

@@ -234,6 +234,27 @@ class StoredMarkTest {
         assertThat(fixture.readMarkedText()).isEqualTo(hasCut ? "a c 22 b <22>" : "a 22 b c <22>");
     }
 
+    /** The checkpoint of the first conflict makes the next owner repeat a check that the owner of release 0.4.0 has completed. */
+    @Test
+    @ExpectedToFail(value = "The log keeps no range of a dismissed mark", withExceptions = AssertionError.class)
+    void findsNoConflictAgainThatAnOwnerOfAnEarlierReleaseHasMarkedAndDismissed() {
+        var fixture = new ConflictFixture(Channel.STREAM_AT_LEVEL_4, "Pay 250 now, and deliver 100 units");
+        fixture.replaceText("alice", 1, "250", "300");
+        fixture.replaceText("bob", 1, "250", "500");
+        fixture.node.runForMillis(3000);
+        fixture.replaceText("alice", 3, "100", "700");
+        fixture.replaceText("bob", 3, "100", "900");
+        fixture.log.failOver(0);
+        fixture.log.stopServing();
+        var mark = new Conflict(99, 5, 28, 34, List.of("alice", "bob"), List.of());
+        fixture.log.replicateRecord(new LogRecord.ConflictReport(DOCUMENT_ID, StoredMark.fromConflict(mark, 0)));
+        fixture.log.replicateRecord(new LogRecord.CheckCompletion(DOCUMENT_ID, 5));
+        fixture.log.replicateRecord(new LogRecord.ConflictResolution(DOCUMENT_ID, 99));
+        fixture.log.startServing();
+
+        assertThat(fixture.readMarkedText()).isEqualTo("Pay <300500> now, and deliver 700900 units");
+    }
+
     private static void replicateMarks(ConflictFixture fixture, StoredMark... marks) {
         fixture.log.stopServing();
         Stream.of(marks).forEach(mark -> fixture.log.replicateRecord(new LogRecord.ConflictReport(DOCUMENT_ID, mark)));

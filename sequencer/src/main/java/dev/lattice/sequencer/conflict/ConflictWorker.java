@@ -373,6 +373,9 @@ final class ConflictWorker implements DocumentLog.Listener {
             lastCheckNanos = loop.getNanoTime();
         }
         lastResult = result;
+        if (!result.hasDisputes()) {
+            document.recordUndisputed(result.seq());
+        }
         List<DocumentVersion> versions = workers.activeDocuments.listRecentVersions(document);
         uncheckedEdits.removeThrough(Math.min(
                 result.seq(),

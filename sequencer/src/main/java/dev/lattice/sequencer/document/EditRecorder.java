@@ -58,7 +58,7 @@ final class EditRecorder {
         boolean mayReturnDispute = (declaration.isUndo()
                         || RestoreClientId.isRestore(submission.client().clientId())
                         || (declaration.isOpaque() && delta.getInsertedLength() > 1))
-                && (log.getCommittedHead().conflicts().hasHadConflicts() || log.hasPendingCheck());
+                && log.mayHaveDisputes();
         boolean isOnlyAuthor = seq == submission.clientSeq() + 1;
         if (!submission.client().equals(lastClient)) {
             hasSeveralClients |= lastClient != null;

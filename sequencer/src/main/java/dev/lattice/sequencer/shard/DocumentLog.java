@@ -84,6 +84,7 @@ public final class DocumentLog {
     private LegalHold appendedHold = LegalHold.NONE;
     private long lastAppendedIndex;
     private long lastAppendedCheckSeq;
+    private long undisputedSeq;
 
     /** The last entries that this object has appended, none of which has originals. */
     private long plainEntryCount;
@@ -180,6 +181,18 @@ public final class DocumentLog {
     public boolean hasPendingCheck() {
         ConflictState conflicts = getCommittedHead().conflicts();
         return Math.max(lastAppendedCheckSeq, conflicts.reportedSeq()) > conflicts.checkedSeq();
+    }
+
+    /** Records that the checks of the entries through {@code seq} have found no dispute. Their completion is logged later. */
+    public void recordUndisputed(long seq) {
+        undisputedSeq = seq;
+    }
+
+    /** Returns whether text is disputed or was, or a check that has not run may dispute some. */
+    public boolean mayHaveDisputes() {
+        ConflictState conflicts = getCommittedHead().conflicts();
+        return conflicts.hasHadConflicts()
+                || (hasPendingCheck() && Math.max(lastAppendedCheckSeq, conflicts.reportedSeq()) > undisputedSeq);
     }
 
     /** Returns how long the oldest record of the latest commit waited for a quorum, apart from stalls of this node. */
