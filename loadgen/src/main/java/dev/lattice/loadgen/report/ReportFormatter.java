@@ -222,10 +222,12 @@ public final class ReportFormatter {
                         .collect(Collectors.joining(", ")),
                 server.cpuMicrosPerDelivery(),
                 server.cpuMicrosPerKeystroke());
-        for (String name : report.plan().workload().zeroCounters()) {
-            appendLine(
-                    "  %s rose by %.0f", name, server.usage().counterIncreases().get(name));
-        }
+        report.plan()
+                .workload()
+                .listCounterLimits()
+                .forEach((name, limit) -> appendLine(
+                        "  %s rose by %.0f; the limit is %d",
+                        name, server.usage().counterIncreases().get(name), limit));
         appendLine("  Lowest sample in each third of the run (MiB; heap without eden):");
         server.usage().samples().stream()
                 .collect(Collectors.groupingBy(ServerUsage.NodeSample::nodeId, TreeMap::new, Collectors.toList()))

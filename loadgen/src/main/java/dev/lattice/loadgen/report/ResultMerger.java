@@ -122,7 +122,7 @@ public final class ResultMerger {
             sharedDocuments.values().forEach(views -> DocumentDigest.checkAgreement(views, violations));
         }
         if (serverUsage != null) {
-            checkZeroCounters(serverUsage);
+            checkCounterLimits(serverUsage);
         }
         List<String> invalidReasons = listInvalidReasons(analysis);
         targets.stream()
@@ -187,13 +187,16 @@ public final class ResultMerger {
         }
     }
 
-    private void checkZeroCounters(ServerUsage usage) {
-        for (String name : plan.workload().zeroCounters()) {
+    private void checkCounterLimits(ServerUsage usage) {
+        for (Map.Entry<String, Long> limit : plan.workload().listCounterLimits().entrySet()) {
+            String name = limit.getKey();
             Double increase = usage.counterIncreases().get(name);
             if (increase == null) {
                 violations.add(Check.WORKLOAD, "No node exports counter=" + name);
-            } else if (increase > 0) {
-                violations.add(Check.WORKLOAD, "counter=" + name + " rose by " + increase.longValue());
+            } else if (increase > limit.getValue()) {
+                violations.add(
+                        Check.WORKLOAD,
+                        "counter=" + name + " rose by " + increase.longValue() + ", above limit=" + limit.getValue());
             }
         }
     }

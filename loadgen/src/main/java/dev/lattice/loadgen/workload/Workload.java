@@ -1,6 +1,8 @@
 package dev.lattice.loadgen.workload;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The load and the faults of one benchmark. See docs/contributors/benchmarks.md for the JSON form.
@@ -17,6 +19,7 @@ import java.util.List;
  * @param browser whether the editor joins the first document, in Chromium
  * @param presence whether every client announces its cursor, as the editor does
  * @param zeroCounters server counters, by Prometheus name, that must not increase in the measured period
+ * @param counterLimits the most that other such counters may increase
  */
 public record Workload(
         String name,
@@ -37,7 +40,8 @@ public record Workload(
         boolean browser,
         boolean presence,
         List<FaultSpec> faults,
-        List<String> zeroCounters) {
+        List<String> zeroCounters,
+        Map<String, Long> counterLimits) {
     public Workload {
         Ranges.require("warmupSeconds", warmupSeconds, 0, 3600);
         Ranges.require("durationSeconds", durationSeconds, 1, 14_400);
@@ -65,6 +69,13 @@ public record Workload(
                     .forEach(index ->
                             Ranges.require("gateway index of group " + group.name(), index, 0, gatewayCount - 1));
         }
+    }
+
+    /** Returns the limit of each counter, including the {@code zeroCounters}. */
+    public Map<String, Long> listCounterLimits() {
+        Map<String, Long> limits = new TreeMap<>(counterLimits);
+        zeroCounters.forEach(name -> limits.put(name, 0L));
+        return limits;
     }
 
     public int countConnections() {
