@@ -7,6 +7,7 @@ import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.ResumeClaims;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ReadableVersions;
@@ -14,6 +15,7 @@ import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.GatewayIdentity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InterruptedAccessTest {
     private static final long LIFETIME_MILLIS = 20_000;
 
-    private final GatewayFixture fixture = new GatewayFixture();
+    private GatewayFixture fixture = new GatewayFixture();
     private FakeConnection connection = fixture.open(createToken());
     private ServerMessage.Opened opened = connection.received.getLast(ServerMessage.Opened.class);
     private byte[] resumeToken = opened.resumeToken();
@@ -124,6 +126,38 @@ class InterruptedAccessTest {
             assertThat(fixture.core.getResumeTokens().verifyToken(changed, "vera", DOCUMENT, opened.generation()))
                     .isNull();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void gainsNoVersionBetweenItsTokensAtLevel4(long seq) {
+        openAtLevel4();
+        storeEditsAroundExpiry();
+
+        resumeFrom(seq);
+
+        assertThat(submitEdit()).isEqualTo(ReadableVersions.startAt(6));
+    }
+
+    @Test
+    void keepsEveryVersionUnderOneTokenAtLevel4() {
+        String token = openAtLevel4();
+        storeEdits(4);
+
+        connection = fixture.startOpen(token, opened.generation(), 3, resumeToken, false);
+        fixture.runMillis(50);
+
+        assertThat(submitEdit()).isEqualTo(ReadableVersions.startAt(1));
+    }
+
+    /** Returns the JWT. */
+    private String openAtLevel4() {
+        fixture = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 4);
+        String token = createToken();
+        connection = fixture.open(token);
+        opened = connection.received.getLast(ServerMessage.Opened.class);
+        resumeToken = opened.resumeToken();
+        return token;
     }
 
     /** Stores two entries under the current JWT, and three after it. */

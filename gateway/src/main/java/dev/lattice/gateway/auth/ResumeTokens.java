@@ -128,16 +128,15 @@ public final class ResumeTokens {
     }
 
     /**
-     * Returns the time at which the access that {@code claims} record ended, if {@code grant} begins later. Below feature level 5,
-     * no interruption is known.
+     * Returns the time at which the access that {@code claims} record ended, if {@code grant} begins later. A token of feature level 4
+     * records no times, so its access counts as ended.
      */
     public OptionalLong findInterruptionMillis(ResumeClaims claims, Grant grant, String documentId) {
         // Only the last revocation of a user is known, and an earlier one may have ended that JWT.
         long endMillis = revocations.isRevoked(grant.user(), claims.issuedAtMillis(), documentId)
                 ? claims.issuedAtMillis()
                 : claims.expiresAtMillis();
-        return clusterLevel.isEnabled(Feature.DECLARATIONS)
-                        && grant.getCoverageStartMillis(clock.getAsLong()) > endMillis
+        return grant.getCoverageStartMillis(clock.getAsLong()) > endMillis
                 ? OptionalLong.of(endMillis)
                 : OptionalLong.empty();
     }
@@ -150,7 +149,13 @@ public final class ResumeTokens {
         ReadableVersions versions = claims.versions();
         return findInterruptionMillis(claims, grant, documentId).isEmpty()
                 ? versions
-                : versions.withInterruption(claims.seq(), Long.MAX_VALUE);
+                : addInterruption(versions, claims.seq(), Long.MAX_VALUE);
+    }
+
+    /** Like {@link ReadableVersions#withInterruption}. Feature level 4 cannot encode the earlier versions, so they are dropped there. */
+    public ReadableVersions addInterruption(ReadableVersions versions, long lastSeq, long nextSeq) {
+        ReadableVersions result = versions.withInterruption(lastSeq, nextSeq);
+        return clusterLevel.isEnabled(Feature.DECLARATIONS) ? result : ReadableVersions.startAt(result.firstSeq());
     }
 
     private static Mac createMac(byte[] secret) {

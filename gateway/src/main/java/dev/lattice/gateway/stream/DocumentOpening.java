@@ -122,15 +122,15 @@ final class DocumentOpening {
 
     /** The client's previous gateway may have received entries that are still on their way to this one. */
     private void confirmResumePoint() {
-        readLastAppliedEntry(entry -> resume());
+        readEntry(request.seq(), entry -> resume());
     }
 
-    private void readLastAppliedEntry(Consumer<byte[]> onEntry) {
+    private void readEntry(long seq, Consumer<byte[]> onEntry) {
         context.requests()
                 .send(
                         Job.createUnmetered(grant.user()),
                         stream.getDocumentId(),
-                        new DocumentRequest.ReadEntries(request.seq() - 1, 1),
+                        new DocumentRequest.ReadEntries(seq - 1, 1),
                         () -> false,
                         response -> {
                             if (response instanceof DocumentResponse.Failure failure) {
@@ -175,15 +175,34 @@ final class DocumentOpening {
         long firstSeq = claims.versions().firstSeq();
         if (endMillis.isEmpty()) {
             sendMissedChanges(claims);
+        } else if (claims.expiresAtMillis() == 0) {
+            resumeWithoutTimes(claims);
         } else if (request.seq() <= firstSeq) {
             sendMissedChanges(addInterruption(claims, request.seq()));
         } else {
-            readLastAppliedEntry(entry -> sendMissedChanges(addInterruption(
-                    claims,
-                    Entry.readFrom(new ByteReader(entry)).timeMillis() <= endMillis.getAsLong()
-                            ? request.seq()
-                            : firstSeq)));
+            readEntry(
+                    request.seq(),
+                    entry -> sendMissedChanges(addInterruption(
+                            claims,
+                            Entry.readFrom(new ByteReader(entry)).timeMillis() <= endMillis.getAsLong()
+                                    ? request.seq()
+                                    : firstSeq)));
         }
+    }
+
+    /** A token of feature level 4 has no times, but nothing was hidden if the JWT covers the entry after the token's version. */
+    private void resumeWithoutTimes(ResumeClaims claims) {
+        if (claims.seq() >= stream.getHeadSeq()) {
+            sendMissedChanges(claims);
+            return;
+        }
+        long startMillis = grant.getCoverageStartMillis(context.authenticator().getTimeMillis());
+        readEntry(
+                claims.seq() + 1,
+                entry -> sendMissedChanges(
+                        Entry.readFrom(new ByteReader(entry)).timeMillis() >= startMillis
+                                ? claims
+                                : addInterruption(claims, claims.seq())));
     }
 
     private OptionalLong findInterruptionMillis(ResumeClaims claims) {
@@ -192,7 +211,7 @@ final class DocumentOpening {
 
     private ResumeClaims addInterruption(ResumeClaims claims, long lastReadSeq) {
         long headSeq = Math.max(lastReadSeq, stream.getHeadSeq());
-        return claims.withVersions(claims.versions().withInterruption(lastReadSeq, headSeq));
+        return claims.withVersions(context.resumeTokens().addInterruption(claims.versions(), lastReadSeq, headSeq));
     }
 
     private void requestCurrentSnapshot() {
