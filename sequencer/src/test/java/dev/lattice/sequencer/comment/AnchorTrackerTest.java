@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every character of these documents is distinct, so a thread's text shows which characters its range covers. */
 class AnchorTrackerTest {
@@ -241,6 +242,23 @@ class AnchorTrackerTest {
         }
         assertThat(advanceAnchors()).hasSizeGreaterThan(2).allMatch(cost -> cost < 1.2 * WorkSlice.MAX_COST);
         assertThat(readThreadTexts()).containsExactly("de");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each entry follows its sources through the log on its own",
+            withExceptions = AssertionError.class)
+    void costGrowsWithTheSumOfSourcesAndTheirAge() {
+        createDocument("abcdefg");
+        addThread(2, 5);
+        for (int count = 0; count < 2_000; count++) {
+            appendEdit("bob", Delta.insertAt(7, "x"), List.of());
+        }
+        appendEdit("alice", Delta.deleteAt(2, 1), List.of());
+        for (int count = 0; count < 100; count++) {
+            appendEdit("sam", Delta.insertAt(9, "a"), List.of(new Source(0, false, Address.inVersion(1, 0, 1))));
+        }
+        assertThat(advanceAnchors().stream().mapToLong(Long::longValue).sum()).isLessThan(50L * log.size());
     }
 
     /** The tree moves anchors together, and a replay of one thread moves it alone. */
