@@ -13,7 +13,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -30,10 +32,10 @@ final class AnswerText {
                 + text.replaceAll("\\b1\\d{12}\\b|\"cursor\":\"[^\"]+\"|w:date=\"[^\"]+\"|dateUtc=\"[^\"]+\"", "");
     }
 
-    /** The entries come first, because the other messages can overtake them. */
+    /** The entries come first, because the other messages can overtake them. A gateway may repeat a request to list. */
     static String describeMessages(List<ServerMessage> messages) {
         List<String> entries = new ArrayList<>();
-        List<String> others = new ArrayList<>();
+        Set<String> others = new TreeSet<>();
         for (ServerMessage message : messages) {
             if (message instanceof ServerMessage.Edits edits) {
                 for (byte[] encoded : edits.entries()) {
@@ -58,7 +60,6 @@ final class AnswerText {
                         + HexFormat.of().formatHex(message.toBytes()));
             }
         }
-        others.sort(null);
         return String.join("\n", entries) + "\n" + String.join("\n", others);
     }
 
