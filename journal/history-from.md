@@ -55,3 +55,5 @@ Until `raise-level 5`, a wording can show an editor text from between its JWTs. 
 - It accepts only tokens of 24 or 40 bytes, and issues such tokens, so an upgraded gateway cannot know when the previous JWT ended.
 
 An upgraded gateway could take every such token for an interruption. Each offline edit would then lose its wordings, and the checks that need deleted text, while the first point stayed open.
+
+The later changes to this check, and to level 4, are in [version-access](version-access.md).
