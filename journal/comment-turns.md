@@ -17,6 +17,8 @@ One user's lists delayed a comment by 18 to 29 s (limits-9), a search for quotes
 
 A turn has its own job, which no caller can cancel: otherwise a user who disconnects in the middle of a replay would discard it for everyone.
 
+On a local cluster that shared 4 busy cores, once each, the median new thread took 8.6 ms among 500 threads and 31.7 ms among 4,000 with 0.5.0, and 12.5 and 10.3 ms now.
+
 Answering all waiting lists with one encoding was rejected by reading. It would reserve 8 MiB for each of 300 users at once, and most would be refused.
 
 **Open.** An entry with sources follows them through the log on its own, for up to 100,000 entries. That is now charged and split into turns, so it delays only the comments of that document, but its cost is still entries times age. Only an editor can declare sources. `costGrowsWithTheSumOfSourcesAndTheirAge` is expected to fail.
@@ -26,4 +28,4 @@ Answering all waiting lists with one encoding was rejected by reading. It would 
 A reader's first 4 KiB are masked on the event loop, and the rest on two threads per gateway, one for each user. The mask's memory is charged as it grows, which is also where a reader that has left stops it.
 Sharing one mask among readers was not built: each has its own position and issue time.
 
-In one run of the tester's script on a busy machine, other documents' edits waited at most 106 ms during 200 masked resumes, against a p99 of 4.3 and 5.2 s in the tester's runs. The masks' CPU time is the same as before. Resumes that wait 2 s behind the same user's get `rate_limited`.
+The tester's script ran once for each release, on a busy machine. During one viewer's 200 masked resumes, other documents' edits waited up to 5,061 ms with 0.5.0, and 106 ms now. The gateways used 20 s of CPU in both, and the viewer's share admitted 38 and 36 of its resumes.
