@@ -3,6 +3,7 @@ package dev.lattice.sequencer.comment;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A round-robin queue: each user's items are in order, and users take turns. */
@@ -29,7 +30,7 @@ final class UserTurns<T> {
             return null;
         }
         String user = itemsByUser.keySet().iterator().next();
-        ArrayDeque<T> items = itemsByUser.remove(user);
+        ArrayDeque<T> items = Objects.requireNonNull(itemsByUser.remove(user));
         T item = items.remove();
         if (!items.isEmpty()) {
             itemsByUser.put(user, items);

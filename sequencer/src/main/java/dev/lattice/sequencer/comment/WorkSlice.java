@@ -7,7 +7,7 @@ final class WorkSlice {
     /** About 50 ms. */
     static final long MAX_COST = 1_000_000;
 
-    private static final int BASE_ENTRY_COST = 4;
+    private static final long BASE_ENTRY_COST = 4;
     private static final int BYTES_PER_COST = 8;
 
     private long cost;
