@@ -12,6 +12,7 @@ import dev.lattice.gateway.routing.ClusterClock;
 import dev.lattice.gateway.routing.GatewayHealth;
 import dev.lattice.gateway.routing.OperatorMessages;
 import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.gateway.routing.RevocationClient;
 import dev.lattice.gateway.routing.ShardRouter;
 import dev.lattice.gateway.routing.Subscriptions;
 import dev.lattice.gateway.stream.ClientConnection;
@@ -19,18 +20,28 @@ import dev.lattice.gateway.stream.ConnectionListener;
 import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.gateway.stream.UploadStore;
+import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.Job;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The I/O-free gateway of one event loop. Every method must be called on that loop. */
 public final class GatewayCore {
 
+    private static final long REVOCATION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final TimerWheel wheel;
     private final ShardRouter router;
     private final RequestClient requests;
+    private final RevocationClient revocationClient;
     private final Catalog catalog;
     private final ClusterClock clock;
     private final ClusterLevel clusterLevel;
@@ -50,6 +61,7 @@ public final class GatewayCore {
         GatewayIdentity identity = settings.identity();
         router = new ShardRouter(loop, environment.network(), identity, settings.sequencerAddresses());
         requests = new RequestClient(loop, environment.network(), router);
+        revocationClient = new RevocationClient(loop, router, requests);
         catalog = new Catalog(loop, environment.network(), requests);
         clusterLevel = environment.network().getClusterLevel();
         clock = new ClusterClock(loop, router, environment.metrics().clockSkewMillis::set);
@@ -85,11 +97,7 @@ public final class GatewayCore {
     public void start() {
         wheel.start();
         latency.start();
-        router.setRevocationListener(update -> {
-            if (revocations.addRevocations(update)) {
-                hub.closeRevokedSessions();
-            }
-        });
+        router.setRevocationListener(this::applyRevocations);
         router.setResumeKeyListener(key -> {
             if (resumeTokens.setClusterKey(key)) {
                 hub.renewResumeTokens();
@@ -142,6 +150,10 @@ public final class GatewayCore {
         return requests;
     }
 
+    public RevocationClient getRevocationClient() {
+        return revocationClient;
+    }
+
     public Catalog getCatalog() {
         return catalog;
     }
@@ -164,6 +176,30 @@ public final class GatewayCore {
 
     public UserQuotas getQuotas() {
         return quotas;
+    }
+
+    private void applyRevocations(List<Revocation> update) {
+        List<Revocation> added = revocations.addRevocations(update);
+        List<Revocation> extended = added.stream()
+                .flatMap(revocation -> authenticator.getFutureTokens().extendRevocation(revocation).stream())
+                .toList();
+        revocations.addRevocations(extended);
+        if (!added.isEmpty()) {
+            hub.closeRevokedSessions();
+        }
+        extended.forEach(this::publishRevocation);
+    }
+
+    /** Repeats the request until it is confirmed, because no other gateway may know the token. */
+    private void publishRevocation(Revocation revocation) {
+        revocationClient.revokeTokens(
+                Job.createUnmetered(Job.NO_USER),
+                new DocumentRequest.Revoke(revocation, StoredRevocation.OPERATOR, List.of()),
+                response -> {
+                    if (response instanceof DocumentResponse.Failure) {
+                        loop.schedule(REVOCATION_RETRY_NANOS, () -> publishRevocation(revocation));
+                    }
+                });
     }
 
     private void setDegraded(boolean degraded) {

@@ -56,10 +56,8 @@ class RevocationCopyTest {
         run.cluster
                 .getGateways()
                 .get(0)
-                .sendRequest(
-                        "deal",
-                        new DocumentRequest.Revoke(new Revocation("ann", "deal", 5), "", List.of()),
-                        responses::add);
+                .revokeTokens(
+                        new DocumentRequest.Revoke(new Revocation("ann", "deal", 5), "", List.of()), responses::add);
         run.waitUntil("the answer", Duration.ofSeconds(11), () -> !responses.isEmpty());
         return responses.get(0);
     }

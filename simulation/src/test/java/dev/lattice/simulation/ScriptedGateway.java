@@ -37,16 +37,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway in a simulated cluster without faults, whose HTTP API and streams a test calls with any claims. */
+/** A gateway in a simulated cluster, whose HTTP API and streams a test calls with any claims. */
 final class ScriptedGateway {
     static final String DOCUMENT_ID = CommitCheck.EXTERNAL_DOCUMENT_PREFIX;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Simulation simulation;
-    private final SimulatedProcess process;
+    final SimulatedCluster cluster;
+    final SimulatedProcess process;
     private final MemoryBudget budget = new MemoryBudget(96 << 20);
     private final Map<String, Grant> grantsByToken = new HashMap<>();
     private final GatewayCore core;
@@ -81,7 +83,7 @@ final class ScriptedGateway {
     ScriptedGateway(long seed) {
         var context = new ScheduleContext(seed);
         simulation = context.getSimulation();
-        var cluster = new SimulatedCluster(context, ScheduleSettings.createSmallestSettings(FeatureLevel.HIGHEST));
+        cluster = new SimulatedCluster(context, ScheduleSettings.createSmallestSettings(FeatureLevel.HIGHEST));
         cluster.start();
         process = new SimulatedProcess(simulation, "scripted-gateway");
         core = new GatewayCore(
@@ -119,6 +121,16 @@ final class ScriptedGateway {
     }
 
     ApiResponse sendRequest(Grant grant, String method, String target, Map<String, String> headers, byte[] bytes) {
+        return waitForResponse(startRequest(grant, method, target, headers, bytes));
+    }
+
+    ApiResponse waitForResponse(CompletableFuture<ApiResponse> response) {
+        assertThat(simulation.runUntil(response::isDone, TIMEOUT)).isTrue();
+        return response.join();
+    }
+
+    CompletableFuture<ApiResponse> startRequest(
+            Grant grant, String method, String target, Map<String, String> headers, byte[] bytes) {
         var uri = new QueryStringDecoder(target);
         var request = new ApiRequest(
                 method,
@@ -129,19 +141,17 @@ final class ScriptedGateway {
                 headers.get("Content-Type"),
                 headers.get("If-Match"),
                 headers.get("If-None-Match"));
-        List<ApiResponse> responses = new ArrayList<>();
+        var response = new CompletableFuture<ApiResponse>();
         var job = budget.startJob(grant.user(), bytes.length);
         process.execute(() -> api.admitRequest(
                 request,
                 admission -> admission.execute(
                         ByteChunks.wrap(bytes),
                         () -> job,
-                        responses::add,
-                        refusal -> responses.add(ApiResponse.createProblem(refusal))),
-                refusal -> responses.add(ApiResponse.createProblem(refusal))));
-        assertThat(simulation.runUntil(() -> !responses.isEmpty(), TIMEOUT)).isTrue();
-        job.close();
-        return responses.get(0);
+                        response::complete,
+                        refusal -> response.complete(ApiResponse.createProblem(refusal))),
+                refusal -> response.complete(ApiResponse.createProblem(refusal))));
+        return response.whenComplete((answer, failure) -> job.close());
     }
 
     /** Opens the document if {@code generation} is 0, and otherwise resumes it from {@code seq}. */

@@ -1,22 +1,13 @@
 package dev.lattice.cli.admin;
 
-import dev.lattice.archive.cluster.SequencerConnection;
-import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
-import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.Revocation;
-import dev.lattice.runtime.MetadataStore.Versioned;
-import dev.lattice.runtime.netty.NettyEventLoop;
-import dev.lattice.runtime.netty.NettyNetwork;
-import dev.lattice.sequencer.admin.AdminRequest;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,16 +40,15 @@ final class RevokeCommand implements Callable<Integer> {
         if (!documentId.equals(Revocation.ALL_DOCUMENTS) && !Limits.isValidDocumentId(documentId)) {
             throw new IllegalArgumentException("DOCUMENT=" + documentId + " is not a valid document ID");
         }
-        var revocation = new Revocation(user, documentId, System.currentTimeMillis());
         Ensemble ensemble = cluster.loadEnsemble();
-        try (var admin = new ClusterAdmin(ensemble)) {
+        Revocation revocation;
+        try (var admin = new ClusterAdmin(ensemble);
+                var sequencers = new RevocationLinks(ensemble, admin)) {
+            revocation = new Revocation(user, documentId, sequencers.readClusterTimeMillis());
             admin.storeRevocation(revocation);
             if (hasUpgradedSequencer(admin)) {
-                storeOnSequencer(
-                        revocation,
-                        ensemble,
-                        admin.readConfig(),
-                        admin.readTable(MetadataTable.NODES).values());
+                sequencers.storeOnSequencer(revocation);
+                sequencers.notifyOwners(revocation);
             }
         }
         System.out.printf(
@@ -71,25 +61,5 @@ final class RevokeCommand implements Callable<Integer> {
     private static boolean hasUpgradedSequencer(ClusterAdmin admin) {
         return admin.readTable(MetadataTable.STATUSES).values().stream()
                 .anyMatch(status -> status.value().release().maxFeatureLevel() > FeatureLevel.LOWEST);
-    }
-
-    /** Returns once one of {@code nodes} has {@code revocation} on its disk, so that it survives a rollback of the coordinators. */
-    private static void storeOnSequencer(
-            Revocation revocation, Ensemble ensemble, ClusterConfig config, Collection<Versioned<NodeRecord>> nodes)
-            throws InterruptedException {
-        try (var loop = new NettyEventLoop("revocation")) {
-            var network = new NettyNetwork(loop, ensemble.credentials());
-            network.getClusterIdentity().tryBind(config.clusterId());
-            for (Versioned<NodeRecord> node : nodes) {
-                try (var connection = new SequencerConnection(loop, network, node.value())) {
-                    connection.sendRequest(new AdminRequest.StoreRevocation(revocation));
-                    return;
-                } catch (IllegalStateException failure) {
-                    System.err.println(failure.getMessage());
-                }
-            }
-        }
-        throw new AdminException("The coordinators have the revocation, but no sequencer has confirmed its copy."
-                + " Repeat the command once a sequencer is reachable.");
     }
 }

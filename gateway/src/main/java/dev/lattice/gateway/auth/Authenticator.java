@@ -27,6 +27,7 @@ public final class Authenticator {
     private final BackgroundExecutor executor;
     private final TokenVerifier verifier;
     private final LinkedHashMap<String, CachedGrant> cache = new LinkedHashMap<>();
+    private final FutureTokens futureTokens = new FutureTokens();
     private int cachedCharacterCount;
     private int pendingCount;
 
@@ -66,6 +67,10 @@ public final class Authenticator {
         }
     }
 
+    public FutureTokens getFutureTokens() {
+        return futureTokens;
+    }
+
     public long getRemainingMillis(Grant grant) {
         return Math.max(0, grant.expiresAtMillis()) - clock.getTimeMillis();
     }
@@ -79,10 +84,11 @@ public final class Authenticator {
         try {
             requireValidNow(grant);
             // An iat in the future, such as one in milliseconds, would outlast every revocation.
-            onGranted.accept(
-                    grant.issuedAtMillis() > clock.getTimeMillis() + NOT_BEFORE_TOLERANCE_MILLIS
-                            ? grant.withoutIssueTime()
-                            : grant);
+            long nowMillis = clock.getTimeMillis();
+            Grant accepted =
+                    grant.issuedAtMillis() > nowMillis + NOT_BEFORE_TOLERANCE_MILLIS ? grant.withoutIssueTime() : grant;
+            futureTokens.recordToken(accepted, nowMillis);
+            onGranted.accept(accepted);
         } catch (RefusalException refusal) {
             onRefused.accept(refusal);
         }

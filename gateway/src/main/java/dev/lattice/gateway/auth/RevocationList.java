@@ -3,35 +3,24 @@ package dev.lattice.gateway.auth;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.Revocation;
-import java.util.HashMap;
+import dev.lattice.protocol.cluster.RevocationIndex;
 import java.util.List;
-import java.util.Map;
 
 /** The union of the revocations that sequencers have sent, so a sequencer with an outdated list cannot undo one. */
 public final class RevocationList {
     private static final int LOADING_RETRY_MILLIS = 100;
 
-    private record Scope(String user, String documentId) {}
-
-    private final Map<Scope, Long> issuedBeforeMillis = new HashMap<>();
+    private final RevocationIndex index = new RevocationIndex();
     private boolean loaded;
 
     public static RefusalException createRefusal() {
         return new RefusalException(ErrorCode.TOKEN_REVOKED, "The token has been revoked");
     }
 
-    /** Returns whether any of {@code revocations} is new. The first call must pass a sequencer's whole list. */
-    public boolean addRevocations(List<Revocation> revocations) {
+    /** Returns those of {@code revocations} that are new. The first call must pass a sequencer's whole list. */
+    public List<Revocation> addRevocations(List<Revocation> revocations) {
         loaded = true;
-        boolean changed = false;
-        for (Revocation revocation : revocations) {
-            var scope = new Scope(revocation.user(), revocation.documentId());
-            if (revocation.issuedBeforeMillis() > getIssuedBeforeMillis(scope)) {
-                issuedBeforeMillis.put(scope, revocation.issuedBeforeMillis());
-                changed = true;
-            }
-        }
-        return changed;
+        return index.addRevocations(revocations);
     }
 
     public boolean isLoaded() {
@@ -43,8 +32,7 @@ public final class RevocationList {
     }
 
     boolean isRevoked(String user, long issuedAtMillis, String documentId) {
-        return issuedAtMillis < getIssuedBeforeMillis(new Scope(user, Grant.ALL_DOCUMENTS))
-                || issuedAtMillis < getIssuedBeforeMillis(new Scope(user, documentId));
+        return index.isRevoked(user, issuedAtMillis, documentId);
     }
 
     /** Refuses every token until the list has arrived, or a restart would admit revoked ones. */
@@ -56,9 +44,5 @@ public final class RevocationList {
         if (isRevoked(grant, documentId)) {
             throw createRefusal();
         }
-    }
-
-    private long getIssuedBeforeMillis(Scope scope) {
-        return issuedBeforeMillis.getOrDefault(scope, Long.MIN_VALUE);
     }
 }

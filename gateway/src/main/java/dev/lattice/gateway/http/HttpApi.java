@@ -138,9 +138,11 @@ public final class HttpApi {
             if (retryAfterMillis > 0) {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }
+            Job job = getJob.get();
+            job.setTokenIssuedAtMillis(grant.issuedAtMillis());
             return route.handler()
-                    .handleCall(new ApiCall(
-                            core, conversions, grant, pathParameters, request, body, getJob.get(), auditParameters));
+                    .handleCall(
+                            new ApiCall(core, conversions, grant, pathParameters, request, body, job, auditParameters));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -35,17 +36,29 @@ final class RevocationRoutes {
                     call.addAuditParameter("revokedUser", user);
                     return user;
                 })
-                .thenCompose(user -> call.requestOwner(
+                .thenCompose(user -> requestRevocation(
+                        call,
                         new DocumentRequest.Revoke(
                                 new Revocation(user, call.getDocumentId(), call.getStartMillis()),
                                 requester,
                                 List.of(call.createRequestKey(
                                                 DocumentRequest.Revoke.TYPE, user.getBytes(StandardCharsets.UTF_8))
-                                        .highBits())),
-                        DocumentResponse.Committed.class))
+                                        .highBits()))))
                 .thenApply(DocumentResponse.Committed::seq)
                 .thenApply(issuedBeforeMillis ->
                         ApiResponse.createJson(200, json -> json.writeNumberField("issuedBefore", issuedBeforeMillis)));
+    }
+
+    private static CompletableFuture<DocumentResponse.Committed> requestRevocation(
+            ApiCall call, DocumentRequest.Revoke request) {
+        var result = new CompletableFuture<DocumentResponse>();
+        call.getCore().getRevocationClient().revokeTokens(call.getJob(), request, result::complete);
+        return result.thenApply(response -> {
+            if (response instanceof DocumentResponse.Failure failure) {
+                throw new RefusalException(failure);
+            }
+            return (DocumentResponse.Committed) response;
+        });
     }
 
     private static String parseUser(ByteChunks body) {

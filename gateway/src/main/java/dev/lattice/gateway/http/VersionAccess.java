@@ -39,8 +39,7 @@ final class VersionAccess {
             DocumentRequest.ReadHold.class,
             DocumentRequest.Freeze.class,
             DocumentRequest.ReadFreeze.class,
-            DocumentRequest.Delete.class,
-            DocumentRequest.Revoke.class);
+            DocumentRequest.Delete.class);
 
     private final ApiCall call;
     private final Grant grant;

@@ -43,15 +43,15 @@ public final class RequestClient {
         final BooleanSupplier isNeeded;
         final List<byte[]> receivedParts = new ArrayList<>(0);
 
-        /** The sequencers that could not save their copy of a revocation. */
-        final List<SequencerLink> failedLinks = new ArrayList<>(0);
-
         long receivedBytes;
         long startNanos;
         int shard;
 
         /** Whether {@link #shard} selects the sequencer, instead of {@link #documentId}. */
         boolean hasFixedShard;
+
+        @Nullable
+        SequencerLink fixedSequencer;
 
         @Nullable
         RequestLink link;
@@ -139,6 +139,18 @@ public final class RequestClient {
         startCall(call);
     }
 
+    /** Sends a request that any sequencer can answer to {@code sequencer}. It fails as soon as that is unresponsive. */
+    void sendToSequencer(
+            Job job,
+            SequencerLink sequencer,
+            String documentId,
+            DocumentRequest request,
+            Consumer<DocumentResponse> callback) {
+        var call = new Call(job, documentId, request, () -> false, callback);
+        call.fixedSequencer = sequencer;
+        startCall(call);
+    }
+
     /** Returns 0 until the first shard map arrives. */
     public int getShardCount() {
         return router.getShardCount();
@@ -183,8 +195,8 @@ public final class RequestClient {
     }
 
     private void transmitIfPossible(Call call) {
-        SequencerLink owner = call.link == null ? router.getServingLink(call.shard) : null;
-        if (owner == null) {
+        SequencerLink owner = call.fixedSequencer != null ? call.fixedSequencer : router.getServingLink(call.shard);
+        if (call.link != null || owner == null) {
             return;
         }
         RequestLink requestLink = links.computeIfAbsent(owner, RequestLink::new);
@@ -193,7 +205,12 @@ public final class RequestClient {
             call.requestId = ++lastRequestId;
             sentCalls.put(call.requestId, call);
 
-            requestLink.link.send(new RequestFrame(call.requestId, call.documentId, call.request, call.job.getUser()));
+            requestLink.link.send(new RequestFrame(
+                    call.requestId,
+                    call.documentId,
+                    call.request,
+                    call.job.getUser(),
+                    call.job.findTokenIssuedAtMillis()));
         }
     }
 
@@ -209,7 +226,7 @@ public final class RequestClient {
         call.discardParts();
     }
 
-    private void handleResponse(Call call, DocumentResponse response, SequencerLink source) {
+    private void handleResponse(Call call, DocumentResponse response) {
         sentCalls.remove(call.requestId);
         call.link = null;
         call.discardParts();
@@ -217,21 +234,11 @@ public final class RequestClient {
             complete(call, response);
         } else if (failure.code() == ErrorCode.UNAVAILABLE) {
             call.outcomeUnknown = true;
-        } else if (failure.code() == ErrorCode.INTERNAL_ERROR && call.request instanceof DocumentRequest.Revoke) {
-            // Any sequencer can confirm a revocation, and one with a full disk may keep its shards.
-            call.outcomeUnknown = true;
-            call.failedLinks.add(source);
-            router.findShardOfOtherOwner(call.failedLinks)
-                    .ifPresentOrElse(
-                            shard -> {
-                                call.shard = shard;
-                                transmitIfPossible(call);
-                            },
-                            () -> complete(call, response));
         } else if (call.outcomeUnknown
                 && (failure.code() == ErrorCode.DOCUMENT_EXISTS
                         || failure.code() == ErrorCode.CLIENT_CLOSED
                         || failure.code() == ErrorCode.RATE_LIMITED
+                        || failure.code() == ErrorCode.TOKEN_REVOKED
                         || failure.code() == ErrorCode.FORBIDDEN)) {
             // A 4xx promises that nothing changed, but the earlier transmission may have committed, or closed the
             // client.
@@ -312,7 +319,7 @@ public final class RequestClient {
                 complete(call, refusal.toFailure());
                 return;
             }
-            handleResponse(call, answer, owner);
+            handleResponse(call, answer);
         }
 
         @Override
@@ -336,7 +343,7 @@ public final class RequestClient {
         public void onRouteChanged(int shard) {
             SequencerLink owner = router.getServingLink(shard);
             for (Call call : calls) {
-                if (call.shard == shard && owner != null) {
+                if (call.shard == shard && owner != null && call.fixedSequencer == null) {
                     // An owner that only changed its epoch still answers, and its answer is the more precise one.
                     if (call.link != null && call.link.owner != owner) {
                         abandonTransmission(call);
@@ -360,7 +367,7 @@ public final class RequestClient {
             for (Call call : List.copyOf(calls)) {
                 long ageNanos = nowNanos - call.startNanos;
                 RequestLink link = call.link;
-                if (call.job.isCancelled()) {
+                if (call.job.isCancelled() || (call.fixedSequencer != null && !call.fixedSequencer.isResponsive())) {
                     completeAsUnavailable(call);
                 } else if (link != null && link.owner.isResponsive()) {
                     link.owner.markNeeded();

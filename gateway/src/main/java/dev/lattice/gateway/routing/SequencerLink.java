@@ -199,7 +199,7 @@ final class SequencerLink implements LinkListener {
         if (link == null) {
             ticksInState = 0;
             link = network.connect(address, Network.Service.LIVE, this);
-            link.send(new GatewayMessage.Hello(identity, listener.listRevocationFingerprints()));
+            link.send(new GatewayMessage.Hello(identity, listener.listRevocationFingerprints(), true));
         }
     }
 

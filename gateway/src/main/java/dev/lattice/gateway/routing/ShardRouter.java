@@ -15,11 +15,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,13 +124,6 @@ public final class ShardRouter {
         return routes == null ? null : routes.getServingLink(shard);
     }
 
-    /** Returns a shard whose owner is reachable and not among {@code excludedLinks}. */
-    OptionalInt findShardOfOtherOwner(List<SequencerLink> excludedLinks) {
-        return IntStream.range(0, routes == null ? 0 : routes.getShardCount())
-                .filter(shard -> getServingLink(shard) != null && !excludedLinks.contains(getServingLink(shard)))
-                .findFirst();
-    }
-
     /**
      * Returns whether the owner of {@code shard} is out of reach, as are most shards and most sequencers. The fault is
      * then not one owner's, so no failover will end it.
@@ -160,6 +151,12 @@ public final class ShardRouter {
         return silentNodeIds.stream()
                 .filter(nodeId -> !retiredNodeIds.contains(nodeId))
                 .count();
+    }
+
+    List<SequencerLink> listResponsiveLinks() {
+        return linksByAddress.values().stream()
+                .filter(SequencerLink::isResponsive)
+                .toList();
     }
 
     boolean isOwnerSilentFor(int shard, long durationNanos) {
@@ -334,6 +331,9 @@ public final class ShardRouter {
                         .forEach((key, bucket) ->
                                 fingerprintsByBucket.put(key, RevocationBucket.computeFingerprint(bucket)));
                 revocationListener.accept(update.revocations());
+                if (!update.revocations().isEmpty()) {
+                    link.send(new GatewayMessage.RevocationsApplied());
+                }
             } else {
                 for (Listener listener : listeners) {
                     listener.onMessage(link, message);

@@ -80,7 +80,11 @@ public sealed interface DocumentRequest extends TypedMessage {
             case Delete.TYPE ->
                 fields.hasRemaining() ? new Delete(fields.readString(), fields.readVarint()) : new Delete();
             case Revoke.TYPE ->
-                new Revoke(Revocation.readFrom(fields), fields.readString(), fields.readList(ByteReader::readInt64));
+                new Revoke(
+                        Revocation.readFrom(fields),
+                        fields.readString(),
+                        fields.readList(ByteReader::readInt64),
+                        fields.hasRemaining() && fields.readBoolean());
             case IfGeneration.TYPE ->
                 new IfGeneration(
                         fields.readVarint(), fields.readBytes(), fields.hasRemaining() ? fields.readVarint() : 0);
@@ -526,8 +530,22 @@ public sealed interface DocumentRequest extends TypedMessage {
      * @param requester as in {@link StoredRevocation}
      * @param requestIds likewise
      */
-    record Revoke(Revocation revocation, String requester, List<Long> requestIds) implements DocumentRequest {
+    record Revoke(Revocation revocation, String requester, List<Long> requestIds, boolean isStored)
+            implements DocumentRequest {
         public static final int TYPE = 6;
+
+        public Revoke(Revocation revocation, String requester, List<Long> requestIds) {
+            this(revocation, requester, requestIds, false);
+        }
+
+        /** Returns the request that makes a sequencer enforce what the coordinators have stored with {@code issuedBeforeMillis}. */
+        public Revoke asStored(long issuedBeforeMillis) {
+            return new Revoke(
+                    new Revocation(revocation.user(), revocation.documentId(), issuedBeforeMillis),
+                    requester,
+                    requestIds,
+                    true);
+        }
 
         @Override
         public int getType() {
@@ -538,6 +556,9 @@ public sealed interface DocumentRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             revocation.writeTo(writer);
             writer.writeString(requester).writeList(requestIds, ByteWriter::writeInt64);
+            if (isStored) {
+                writer.writeBoolean(true);
+            }
         }
     }
 

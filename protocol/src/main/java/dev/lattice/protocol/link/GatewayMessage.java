@@ -15,7 +15,11 @@ public sealed interface GatewayMessage extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case Hello.TYPE -> new Hello(GatewayIdentity.readFrom(fields), fields.readList(ByteReader::readInt64));
+            case Hello.TYPE ->
+                new Hello(
+                        GatewayIdentity.readFrom(fields),
+                        fields.readList(ByteReader::readInt64),
+                        fields.hasRemaining() && fields.readBoolean());
             case Subscribe.TYPE ->
                 new Subscribe(
                         fields.readVarint32(),
@@ -41,6 +45,7 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.hasRemaining() ? fields.readBytes() : Submit.NO_DECLARATION,
                         fields.hasRemaining() && fields.readBoolean());
             case Goodbye.TYPE -> new Goodbye();
+            case RevocationsApplied.TYPE -> new RevocationsApplied();
             case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
             case PresenceChanges.TYPE ->
                 new PresenceChanges(
@@ -58,9 +63,15 @@ public sealed interface GatewayMessage extends TypedMessage {
      * The first message. The event loops of one gateway share its ID.
      *
      * @param revocationFingerprints those of the buckets of revocations that the sequencer need not send
+     * @param acknowledgesRevocations whether the gateway sends {@link RevocationsApplied}
      */
-    record Hello(GatewayIdentity identity, List<Long> revocationFingerprints) implements GatewayMessage {
+    record Hello(GatewayIdentity identity, List<Long> revocationFingerprints, boolean acknowledgesRevocations)
+            implements GatewayMessage {
         public static final int TYPE = 1;
+
+        public Hello(GatewayIdentity identity, List<Long> revocationFingerprints) {
+            this(identity, revocationFingerprints, false);
+        }
 
         @Override
         public int getType() {
@@ -71,6 +82,9 @@ public sealed interface GatewayMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             identity.writeTo(writer);
             writer.writeList(revocationFingerprints, ByteWriter::writeInt64);
+            if (acknowledgesRevocations) {
+                writer.writeBoolean(true);
+            }
         }
     }
 
@@ -106,6 +120,19 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeBoolean(expectsEdits)
                     .writeBoolean(idle);
         }
+    }
+
+    /** Answers each {@link OwnerMessage.Revocations} that is not empty. No later edit is from a token that it refuses. */
+    record RevocationsApplied() implements GatewayMessage {
+        public static final int TYPE = 20;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
     }
 
     /** The gateway is stopping, so the end of this link is no fault. */

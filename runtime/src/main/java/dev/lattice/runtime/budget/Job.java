@@ -1,5 +1,6 @@
 package dev.lattice.runtime.budget;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public final class Job {
     private long byteCount;
     private long chargedBytes;
     private volatile boolean cancelled;
+    private volatile OptionalLong tokenIssuedAtMillis = OptionalLong.empty();
 
     Job(String user, @Nullable MemoryBudget budget) {
         this.user = user;
@@ -33,6 +35,15 @@ public final class Job {
 
     public String getUser() {
         return user;
+    }
+
+    /** Returns the issue time of the token that has requested this job, if one token has. Owners compare it with the revocations. */
+    public OptionalLong findTokenIssuedAtMillis() {
+        return tokenIssuedAtMillis;
+    }
+
+    public void setTokenIssuedAtMillis(long issuedAtMillis) {
+        tokenIssuedAtMillis = OptionalLong.of(issuedAtMillis);
     }
 
     long getMaxBytes() {

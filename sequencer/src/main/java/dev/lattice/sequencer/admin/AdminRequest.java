@@ -34,7 +34,8 @@ public sealed interface AdminRequest extends TypedMessage {
             case InspectDocument.TYPE -> new InspectDocument(fields.readString(), fields.readVarint());
             case CountGateways.TYPE -> new CountGateways();
             case ReadSeq.TYPE -> new ReadSeq(fields.readString());
-            case StoreRevocation.TYPE -> new StoreRevocation(Revocation.readFrom(fields));
+            case StoreRevocation.TYPE ->
+                new StoreRevocation(Revocation.readFrom(fields), fields.hasRemaining() && fields.readBoolean());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -220,8 +221,8 @@ public sealed interface AdminRequest extends TypedMessage {
         }
     }
 
-    /** Stores an operator's revocation on the coordinators and on this sequencer's disk. No result. */
-    record StoreRevocation(Revocation revocation) implements AdminRequest {
+    /** Stores an operator's revocation on the coordinators and on this sequencer's disk, or only enforces it if {@code isStored}. No result. */
+    record StoreRevocation(Revocation revocation, boolean isStored) implements AdminRequest {
         static final int TYPE = 9;
 
         @Override
@@ -232,10 +233,11 @@ public sealed interface AdminRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             revocation.writeTo(writer);
+            writer.writeBoolean(isStored);
         }
     }
 
-    /** Result: the number of gateways that have a live link to this sequencer, as a varint. */
+    /** Result: the number of gateways that have a live link to this sequencer, and the cluster's time in milliseconds, as varints. */
     record CountGateways() implements AdminRequest {
         static final int TYPE = 6;
 

@@ -93,7 +93,8 @@ public final class AdminSession implements LinkListener {
         if (request instanceof AdminRequest.ReadCommitIndex read) {
             readCommitIndex(read.shard());
         } else if (request instanceof AdminRequest.CountGateways) {
-            sendResponse(encodeResult(writer -> writer.writeVarint(gatewayCount.getAsInt())));
+            sendResponse(encodeResult(writer -> writer.writeVarint(gatewayCount.getAsInt())
+                    .writeVarint(shards.getStampClock().getTimeMillis())));
         } else if (request instanceof AdminRequest.InspectDocument inspect) {
             busy = true;
             gateways.inspectDocument(
@@ -112,6 +113,7 @@ public final class AdminSession implements LinkListener {
             busy = true;
             revocations.storeRevocation(
                     StoredRevocation.fromRevocation(store.revocation(), StoredRevocation.OPERATOR),
+                    store.isStored(),
                     response -> sendResponse(
                             response instanceof Failure failure ? encodeFailure(failure) : encodeResult(writer -> {})));
         } else if (request instanceof AdminRequest.OpenSnapshot open) {

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -13,8 +14,10 @@ import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.ClientKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +37,11 @@ final class LiveSession implements LinkListener {
     private final GatewayLink link;
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final Set<Subscription> laggingSubscriptions = new LinkedHashSet<>();
+    /** The gateway may have forwarded edits of these users before it read their revocations. */
+    private final ArrayDeque<List<Revocation>> unappliedRevocations = new ArrayDeque<>(0);
+
     private @Nullable Set<Long> revocationFingerprints;
+    private boolean acknowledgesRevocations;
     private int ticksSinceReceive;
 
     LiveSession(LiveService service, Link link) {
@@ -65,9 +72,12 @@ final class LiveSession implements LinkListener {
             removeSubscription(unsubscribe.subscriptionId());
         } else if (message instanceof GatewayMessage.Disconnected disconnected) {
             handleDisconnect(disconnected);
+        } else if (message instanceof GatewayMessage.RevocationsApplied) {
+            unappliedRevocations.poll();
         } else if (message != null) {
             if (message instanceof GatewayMessage.Hello hello) {
                 revocationFingerprints = Set.copyOf(hello.revocationFingerprints());
+                acknowledgesRevocations = hello.acknowledgesRevocations();
 
                 sendMissingRevocations();
                 sendMessage(context.directory().createFullMap());
@@ -115,6 +125,11 @@ final class LiveSession implements LinkListener {
     }
 
     void sendMessage(OwnerMessage message) {
+        if (acknowledgesRevocations
+                && message instanceof OwnerMessage.Revocations update
+                && !update.revocations().isEmpty()) {
+            unappliedRevocations.add(update.revocations());
+        }
         link.sendFrame(message);
     }
 
@@ -209,6 +224,11 @@ final class LiveSession implements LinkListener {
         if (subscription != null && subscription.topic != null) {
             DocumentLog document = subscription.topic.document;
             var listener = new StreamEditListener(subscription, document, message, context.metrics());
+            if (!unappliedRevocations.isEmpty() && mayBeRevoked(message.user(), document.getDocumentId())) {
+                // The request to resend follows the revocation on this link, so only a valid token gets it.
+                listener.requestResend();
+                return;
+            }
             var client = new ClientKey(message.user(), message.clientId());
             context.activeDocuments()
                     .submitEdit(
@@ -224,6 +244,11 @@ final class LiveSession implements LinkListener {
                                     message.declaration(),
                                     listener));
         }
+    }
+
+    private boolean mayBeRevoked(String user, String documentId) {
+        var earliest = new Revocation(user, documentId, 0);
+        return unappliedRevocations.stream().flatMap(List::stream).anyMatch(revocation -> revocation.covers(earliest));
     }
 
     private void handleDisconnect(GatewayMessage.Disconnected message) {

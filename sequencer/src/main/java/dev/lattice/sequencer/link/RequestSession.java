@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
@@ -10,6 +11,7 @@ import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.shard.Failures;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,6 +36,13 @@ public final class RequestSession implements LinkListener {
         RequestFrame frame = RequestFrame.readFrom(reader);
         if (frame.request() instanceof DocumentRequest.Cancel) {
             cancelRequest(frame.requestId());
+            return;
+        }
+        if (context.revocations().isRevoked(frame)) {
+            sender.sendResponse(
+                    frame,
+                    Failures.createPermanent(ErrorCode.TOKEN_REVOKED, "The token has been revoked"),
+                    Job.createUnmetered(frame.user()));
             return;
         }
         Job job;
@@ -173,6 +182,7 @@ public final class RequestSession implements LinkListener {
                     .storeRevocation(
                             StoredRevocation.fromRevocation(revoke.revocation(), revoke.requester())
                                     .addRequestIds(revoke.requestIds()),
+                            revoke.isStored(),
                             respond);
         } else {
             throw new IllegalStateException("No handler for request type=" + request.getType());

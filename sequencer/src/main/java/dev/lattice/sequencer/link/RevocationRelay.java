@@ -4,9 +4,11 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
+import dev.lattice.protocol.cluster.RevocationIndex;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.protocol.link.RequestFrame;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -40,6 +42,7 @@ public final class RevocationRelay {
     private final RevocationWriter repairWriter;
 
     private final NavigableMap<String, Bucket> buckets = new TreeMap<>();
+    private final RevocationIndex index = new RevocationIndex();
     private Consumer<OwnerMessage> gatewayBroadcast = message -> {};
     private boolean loaded;
 
@@ -56,6 +59,7 @@ public final class RevocationRelay {
         localStore.loadBuckets(localBuckets -> {
             localBuckets.forEach((key, bucket) -> buckets.put(
                     key, new Bucket(bucket, RevocationBucket.computeFingerprint(bucket.listRevocations()))));
+            localBuckets.values().forEach(bucket -> index.addRevocations(bucket.listRevocations()));
             readAndWatchTable(loadListener, changeListener);
         });
     }
@@ -95,12 +99,26 @@ public final class RevocationRelay {
                 : Optional.empty();
     }
 
-    /** Answers {@code Committed} once both the coordinators and this node's disk have {@code revocation}. */
-    public void storeRevocation(StoredRevocation revocation, Consumer<DocumentResponse> respond) {
+    boolean isRevoked(RequestFrame frame) {
+        return frame.tokenIssuedAtMillis().isPresent()
+                && index.isRevoked(frame.user(), frame.tokenIssuedAtMillis().getAsLong(), frame.documentId());
+    }
+
+    /**
+     * Answers {@code Committed} once both the coordinators and this node's disk have {@code revocation}.
+     *
+     * @param isStored whether another sequencer has confirmed that. This one then only enforces it, which needs no coordinator
+     */
+    public void storeRevocation(StoredRevocation revocation, boolean isStored, Consumer<DocumentResponse> respond) {
         if (!loaded) {
             // The written bucket would replace the local copy, and a new gateway would take it for the whole table.
             respond.accept(
                     RevocationWriter.createFailure(ErrorCode.OVERLOADED, "the sequencer has not read the table"));
+            return;
+        }
+        if (isStored) {
+            enforceRevocation(revocation);
+            respond.accept(new DocumentResponse.Committed(revocation.issuedBeforeMillis()));
             return;
         }
         writer.storeRevocation(revocation, response -> {
@@ -115,6 +133,20 @@ public final class RevocationRelay {
                 respond.accept(response);
             }
         });
+    }
+
+    /** Adds {@code revocation} to its bucket, which the coordinators' version replaces once that has it too. */
+    private void enforceRevocation(StoredRevocation revocation) {
+        String key = RevocationBucket.createKey(revocation.toRevocation());
+        Bucket known = buckets.get(key);
+        RevocationBucket bucket = known == null ? new RevocationBucket(List.of()) : known.value();
+        if (bucket.findFulfilling(revocation).isEmpty()) {
+            mergeBucket(
+                    key,
+                    new RevocationBucket(Stream.concat(bucket.revocations().stream(), Stream.of(revocation))
+                            .toList()),
+                    gatewayBroadcast);
+        }
     }
 
     /** Audits the known buckets in turn, which repeats the reads and writes that have failed after a reset of the watch. */
@@ -152,6 +184,7 @@ public final class RevocationRelay {
         long fingerprint = RevocationBucket.computeFingerprint(revocations);
         buckets.put(key, new Bucket(merged, fingerprint));
         if (known == null || known.fingerprint() != fingerprint) {
+            index.addRevocations(revocations);
             changeListener.accept(new OwnerMessage.Revocations(revocations));
             localStore.saveBucket(key, merged);
         }

@@ -77,6 +77,11 @@ record StreamEditListener(
         sendResend(isUpload ? 0 : document.getCommittedSeq(), failure.retryAfterMillis());
     }
 
+    /** Refuses the edit for now, whatever its base. */
+    void requestResend() {
+        sendResend(0, 0);
+    }
+
     private void sendResend(long minBaseSeq, int retryAfterMillis) {
         sendIfSubscribed(new OwnerMessage.Resend(
                 subscription.id, submit.connectionId(), submit.attempt(), minBaseSeq, retryAfterMillis));

@@ -13,6 +13,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.budget.FairQueue;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.testkit.SimulatedProcess;
@@ -72,6 +73,12 @@ public final class GatewayHost extends Host {
     /** Sends what the HTTP API sends for a request. {@code callback} is never called if the process ends first. */
     public void sendRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback) {
         execute(() -> getCore().getRequests().send(documentId, request, callback));
+    }
+
+    /** Revokes tokens as the HTTP API does. */
+    public void revokeTokens(DocumentRequest.Revoke request, Consumer<DocumentResponse> callback) {
+        execute(() ->
+                getCore().getRevocationClient().revokeTokens(Job.createUnmetered(Job.NO_USER), request, callback));
     }
 
     /** Calls the catalog as the HTTP API does. {@code callback} is never called if the process ends first. */
