@@ -61,6 +61,7 @@ paths:
       summary: Creates a document as log entry 1.
       x-required-role: editor
       parameters:
+        - $ref: "#/components/parameters/IfNoneMatch"
         - name: comments
           in: query
           description: Who may read the comments of a DOCX file, if the token has a side.
@@ -135,6 +136,7 @@ paths:
       x-required-role: admin
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
         - name: frozenSeq
           in: query
           description: The `seq` of the document's freeze. A frozen document is deleted only with it.
@@ -161,6 +163,7 @@ paths:
       x-required-role: suggester
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
       requestBody:
         required: true
         content:
@@ -559,6 +562,7 @@ paths:
       x-required-role: editor
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
       requestBody:
         required: true
         content:
@@ -747,6 +751,7 @@ paths:
       x-required-role: admin
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
       requestBody:
         required: true
         content:
@@ -925,7 +930,7 @@ components:
       in: header
       description: Fails the request with precondition_failed unless the document has this ETag, checked atomically with a write. It also stands for generation.
       schema: { type: string }
-    IfNoneMatch: { name: If-None-Match, in: header, schema: { type: string } }
+    IfNoneMatch: { name: If-None-Match, in: header, description: "ETags, or * for any version. If one matches, a read gets 304 and a write 412.", schema: { type: string } }
     Prefix:
       name: prefix
       in: query

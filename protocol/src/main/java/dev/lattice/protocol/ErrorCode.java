@@ -72,6 +72,11 @@ public enum ErrorCode {
         return httpStatus;
     }
 
+    /** Returns whether the status is a 5xx, after which the outcome of a write is unknown. */
+    public boolean isServerError() {
+        return httpStatus >= 500;
+    }
+
     public boolean isRetryable() {
         return retryable;
     }

@@ -25,6 +25,8 @@ final class RouteFixture {
     static final Grant ADMIN = createGrant("ann", Role.ADMIN, true);
     static final Grant COLLEAGUE = createGrant("bob", Role.ADMIN, true);
 
+    static final String FREEZE_BODY = "{\"latest\": true, \"ignoreConflicts\": true, \"ignoreSuggestions\": true}";
+
     /** The version that has a suggestion on a link. */
     static final long HEAD_SEQ = 2;
 
@@ -135,16 +137,17 @@ final class RouteFixture {
     }
 
     void freezeDocument() {
-        requireSuccess(
-                COLLEAGUE,
-                "POST",
-                PATH + "/freeze",
-                "{\"latest\": true, \"ignoreConflicts\": true, \"ignoreSuggestions\": true}");
+        requireSuccess(COLLEAGUE, "POST", PATH + "/freeze", FREEZE_BODY);
     }
 
-    /** Returns everything that a write can change in the documents. */
+    JsonNode readThreads() {
+        return parseBody(gateway.sendRequest(COLLEAGUE, "GET", PATH + "/comments", ""))
+                .path("comments");
+    }
+
+    /** Returns the content, the comments, the conflicts, and then everything else that a write can change. */
     List<String> readState() {
-        return Stream.of("", "-new", "/comments", "/conflicts", "/versions", "/hold", "/freeze")
+        return Stream.of("", "/comments", "/conflicts", "-new", "/versions", "/hold", "/freeze")
                 .map(suffix -> gateway.sendRequest(COLLEAGUE, "GET", PATH + suffix, ""))
                 .map(response -> parseBody(response).toString())
                 .toList();

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
@@ -18,6 +19,9 @@ public interface AdmittedRequest {
     default boolean hasValidToken() {
         return false;
     }
+
+    /** Writes the audit record of a request that ends with {@code code}, unless it has one. */
+    default void recordRefusal(ErrorCode code) {}
 
     /**
      * Calls {@code onResponse} or {@code onRefused}, possibly before returning.

@@ -39,6 +39,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An authorized request, with what its handler needs. Its futures complete on the event loop. */
 public final class ApiCall {
@@ -68,7 +69,7 @@ public final class ApiCall {
     private final ByteChunks body;
     private final Job job;
     private final Optional<EntityTag> requiredVersion;
-    private final Map<String, String> auditParameters;
+    private final AuditRecord auditRecord;
     private final VersionAccess versions;
 
     @SuppressWarnings("NullAway") // VersionAccess reads only the grant of this call.
@@ -80,8 +81,8 @@ public final class ApiCall {
             ApiRequest request,
             ByteChunks body,
             Job job,
-            Map<String, String> auditParameters) {
-        this.auditParameters = auditParameters;
+            AuditRecord auditRecord) {
+        this.auditRecord = auditRecord;
         this.core = core;
         this.requests = core.getRequests();
         this.clusterLevel = core.getClusterLevel();
@@ -97,9 +98,9 @@ public final class ApiCall {
         this.idempotencyKey = Objects.requireNonNullElse(request.idempotencyKey(), "");
         this.body = body;
         this.job = job;
-        this.versions = new VersionAccess(this, unchecked -> sendRequest(addGeneration(unchecked), () -> false));
+        this.versions = new VersionAccess(this, this::sendUnchecked);
         this.requiredVersion = EntityTag.parseIfMatch(request.ifMatch());
-        if (requiredVersion.isPresent() && !request.method().equals("GET")) {
+        if (requiredVersion.isPresent() && !List.of("GET", "HEAD").contains(request.method())) {
             requireFeature(Feature.CONDITIONAL_WRITES);
         }
     }
@@ -114,7 +115,7 @@ public final class ApiCall {
 
     /** Adds a value of the body to the call's audit record. */
     void addAuditParameter(String name, String value) {
-        auditParameters.put(name, value);
+        auditRecord.addParameter(name, value);
     }
 
     VersionAccess getVersions() {
@@ -144,7 +145,7 @@ public final class ApiCall {
                         .formatted(clusterLevel.getLevel()));
     }
 
-    private boolean hasIdempotencyKey() {
+    boolean hasIdempotencyKey() {
         return !idempotencyKey.isEmpty();
     }
 
@@ -397,6 +398,11 @@ public final class ApiCall {
     <T extends DocumentResponse> CompletableFuture<T> requestBusyOwner(DocumentRequest request, Class<T> responseType) {
         long deadlineMillis = clock.getAsLong() + BUSY_TIMEOUT_MILLIS;
         return sendAuthorized(request, this::addGeneration, () -> clock.getAsLong() < deadlineMillis, responseType);
+    }
+
+    private CompletableFuture<DocumentResponse> sendUnchecked(DocumentRequest request, @Nullable RequestKey key) {
+        DocumentRequest wrapped = addGeneration(request);
+        return sendRequest(key == null ? wrapped : new DocumentRequest.Keyed(key, wrapped.toBytes()), () -> false);
     }
 
     private <T> CompletableFuture<T> sendAuthorized(

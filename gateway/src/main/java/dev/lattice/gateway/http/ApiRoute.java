@@ -56,6 +56,32 @@ public record ApiRoute(
         return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, queryParameters, true);
     }
 
+    /** Every route of GET also answers HEAD, whose body the HTTP codec omits. */
+    Stream<String> listMethods() {
+        return isRead() ? Stream.of(method, "HEAD") : Stream.of(method);
+    }
+
+    boolean acceptsMethod(String requestMethod) {
+        return method.equals(requestMethod) || (isRead() && requestMethod.equals("HEAD"));
+    }
+
+    boolean isRead() {
+        return method.equals("GET");
+    }
+
+    boolean isWrite() {
+        return !isRead() && !path.endsWith("/convert");
+    }
+
+    boolean isCreation() {
+        return method.equals("PUT") && path.endsWith("/{id}");
+    }
+
+    /** The other writes change something that the document's ETag does not describe. */
+    boolean acceptsIfNoneMatch() {
+        return isRead() || isCreation() || acceptsIfMatch;
+    }
+
     /** Returns whether the handler limits its answer to the token's documents. */
     boolean isPrefixQuery() {
         return queryParameters.contains("prefix");

@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -81,15 +82,24 @@ final class DocxComments {
     }
 
     /** Adds {@code threads}, whose ranges are in version {@code seq}, to a document that this call has already changed. */
-    static CompletableFuture<Void> storeThreads(ApiCall call, long seq, List<CommentThread> threads) {
+    static CompletableFuture<Boolean> storeThreads(ApiCall call, long seq, List<CommentThread> threads) {
         if (threads.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(true);
         }
-        return storeThreads(call, seq, CompletableFuture.completedFuture(threads));
+        return storeThreads(call, seq, true, CompletableFuture.completedFuture(threads));
     }
 
-    static CompletableFuture<Void> storeThreads(
-            ApiCall call, long seq, CompletableFuture<List<CommentThread>> pendingThreads) {
+    /** Returns {@code omissions} with the comments of {@code threads}, which the owner has refused. */
+    static Map<Omission, Integer> addOmissions(Map<Omission, Integer> omissions, List<CommentThread> threads) {
+        Map<Omission, Integer> allOmissions = new TreeMap<>(omissions);
+        threads.forEach(thread ->
+                allOmissions.merge(Omission.COMMENTS, thread.comments().size(), Integer::sum));
+        return allOmissions;
+    }
+
+    /** Completes with false if the text is saved and the threads are permanently refused, as past a limit. */
+    static CompletableFuture<Boolean> storeThreads(
+            ApiCall call, long seq, boolean isTextSaved, CompletableFuture<List<CommentThread>> pendingThreads) {
         return pendingThreads
                 .thenCompose(threads -> CommentRoutes.commitChange(
                         call,
@@ -98,13 +108,20 @@ final class DocxComments {
                                 call.getGrant().role().compareTo(Role.EDITOR) >= 0)))
                 .handle((response, failure) -> {
                     if (failure == null) {
-                        return null;
+                        return true;
+                    }
+                    RefusalException refusal = HttpApi.toRefusal(failure);
+                    if (!isTextSaved || refusal.getCode() == ErrorCode.DOCUMENT_DELETED) {
+                        throw refusal;
+                    }
+                    if (!refusal.getCode().isRetryable()) {
+                        return false;
                     }
                     // A 4xx would promise that nothing changed.
                     throw new RefusalException(
                             ErrorCode.UNAVAILABLE,
                             "The text is saved as seq=%d, but its comments may not be (%s). Repeat the request with its Idempotency-Key"
-                                    .formatted(seq, HttpApi.toRefusal(failure).getMessage()),
+                                    .formatted(seq, refusal.getMessage()),
                             IMPORT_RETRY_MILLIS);
                 });
     }

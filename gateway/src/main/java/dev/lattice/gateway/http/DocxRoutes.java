@@ -38,10 +38,15 @@ final class DocxRoutes {
             DocxComments.Selection selection = DocxComments.selectThreads(call, file);
             return ContentUpload.createDocument(call, file.content())
                     .thenCompose(committed -> DocxComments.storeThreads(call, committed.seq(), selection.threads())
-                            .thenApply(stored -> ApiResponse.createJson(201, json -> {
+                            .thenApply(areStored -> ApiResponse.createJson(201, json -> {
                                 json.writeStringField("id", call.getDocumentId());
                                 json.writeNumberField("seq", committed.seq());
-                                writeOmissions(json, selection.omissions());
+                                writeOmissions(
+                                        json,
+                                        areStored
+                                                ? selection.omissions()
+                                                : DocxComments.addOmissions(
+                                                        selection.omissions(), selection.threads()));
                             })));
         });
     }

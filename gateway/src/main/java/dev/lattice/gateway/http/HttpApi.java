@@ -1,18 +1,16 @@
 package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.GatewayCore;
-import dev.lattice.gateway.auth.AuditLog;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.runtime.budget.Job;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -40,7 +38,6 @@ public final class HttpApi {
             .toList();
 
     private static final String BEARER_PREFIX = "Bearer ";
-    private static final Set<String> UNAUDITED_PARAMETERS = Set.of("id", "cursor");
 
     private final GatewayCore core;
     private final ConversionQueues conversions;
@@ -52,13 +49,15 @@ public final class HttpApi {
         private final Map<String, String> pathParameters;
         private final ApiRequest request;
         private final Grant grant;
-        private final Map<String, String> auditParameters = new TreeMap<>();
+        private final AuditRecord auditRecord;
+        private boolean hasStarted;
 
         private Admission(ApiRoute route, Map<String, String> pathParameters, ApiRequest request, Grant grant) {
             this.route = route;
             this.pathParameters = pathParameters;
             this.request = request;
             this.grant = grant;
+            this.auditRecord = new AuditRecord(core, grant, request, route);
         }
 
         @Override
@@ -88,11 +87,11 @@ public final class HttpApi {
                     .whenComplete((response, failure) -> {
                         callCount--;
                         if (failure == null) {
-                            writeAuditRecord(null);
+                            auditRecord.recordSuccess();
                             onResponse.accept(response);
                         } else {
                             RefusalException refusal = toRefusal(failure);
-                            writeAuditRecord(refusal);
+                            recordRefusal(refusal.getCode());
                             onRefused.accept(refusal);
                         }
                         if (onIdle != null) {
@@ -101,34 +100,19 @@ public final class HttpApi {
                     });
         }
 
-        private void requireAccess() {
-            String documentId = ApiCall.getDocumentId(pathParameters);
-            try {
-                grant.requireRole(route.isPrefixQuery() ? grant.scope() : documentId, route.requiredRole());
-                core.getRevocations().requireNotRevoked(grant, documentId);
-            } catch (RefusalException refusal) {
-                writeAuditRecord(refusal);
-                throw refusal;
+        @Override
+        public void recordRefusal(ErrorCode code) {
+            if (hasStarted && route.isWrite() && code.isServerError()) {
+                auditRecord.recordUnknownOutcome(code);
+            } else {
+                auditRecord.recordRefusal(code);
             }
         }
 
-        /** The document's log is the record of a saved edit. A rate limit refuses too many requests to record them. */
-        private void writeAuditRecord(@Nullable RefusalException refusal) {
-            if (refusal == null
-                    ? route.method().equals("POST") && route.path().endsWith("/edits")
-                    : refusal.getCode() == ErrorCode.RATE_LIMITED) {
-                return;
-            }
-            auditParameters.putAll(pathParameters);
-            request.query().forEach((name, values) -> auditParameters.put(name, String.join(",", values)));
-            auditParameters.keySet().removeAll(UNAUDITED_PARAMETERS);
-            AuditLog.writeRecord(
-                    core.getWallClockMillis(),
-                    route.method() + " " + route.path(),
-                    grant,
-                    ApiCall.getDocumentId(pathParameters),
-                    refusal == null ? "ok" : refusal.getCode().getWireName(),
-                    auditParameters);
+        private void requireAccess() {
+            String documentId = ApiCall.getDocumentId(pathParameters);
+            grant.requireRole(route.isPrefixQuery() ? grant.scope() : documentId, route.requiredRole());
+            core.getRevocations().requireNotRevoked(grant, documentId);
         }
 
         private CompletableFuture<ApiResponse> startCall(ByteChunks body, Supplier<Job> getJob) {
@@ -140,9 +124,11 @@ public final class HttpApi {
             }
             Job job = getJob.get();
             job.setTokenIssuedAtMillis(grant.issuedAtMillis());
-            return route.handler()
-                    .handleCall(
-                            new ApiCall(core, conversions, grant, pathParameters, request, body, job, auditParameters));
+            var call = new ApiCall(core, conversions, grant, pathParameters, request, body, job, auditRecord);
+            hasStarted = true;
+            return request.ifNoneMatch() == null
+                    ? route.handler().handleCall(call)
+                    : IfNoneMatch.handleCall(call, route, request.ifNoneMatch());
         }
     }
 
@@ -155,7 +141,7 @@ public final class HttpApi {
     public static List<String> findMethods(String path) {
         return ROUTES.stream()
                 .filter(route -> route.matchPath(path).isPresent())
-                .map(ApiRoute::method)
+                .flatMap(ApiRoute::listMethods)
                 .toList();
     }
 
@@ -166,28 +152,68 @@ public final class HttpApi {
         }
     }
 
-    /** Calls one of the callbacks, possibly before returning, or throws a {@link RefusalException}. */
+    /** Calls one of the callbacks, possibly before returning. A {@link RefusalException} from {@code onAdmitted} refuses the request. */
     public void admitRequest(
             ApiRequest request, Consumer<AdmittedRequest> onAdmitted, Consumer<RefusalException> onRefused) {
-        ApiRoute route = findRoute(request);
+        ApiRoute route;
+        String token;
+        try {
+            route = findRoute(request);
+            validateHead(request, route);
+            token = readBearerToken(request.authorization());
+        } catch (RefusalException refusal) {
+            refuseRequest(request, refusal, onRefused);
+            return;
+        }
+        core.getAuthenticator()
+                .authenticate(
+                        token,
+                        grant -> {
+                            var admission = new Admission(
+                                    route, route.matchPath(request.path()).orElseThrow(), request, grant);
+                            try {
+                                admission.requireAccess();
+                                onAdmitted.accept(admission);
+                            } catch (RefusalException refusal) {
+                                admission.recordRefusal(refusal.getCode());
+                                throw refusal;
+                            }
+                        },
+                        onRefused);
+    }
+
+    /** Passes {@code refusal} of the request's head to {@code onRefused}, after its audit record if the token is valid. */
+    public void refuseRequest(ApiRequest request, RefusalException refusal, Consumer<RefusalException> onRefused) {
+        if (!hasBearerToken(request.authorization())) {
+            onRefused.accept(refusal);
+            return;
+        }
+        ApiRoute route = ROUTES.stream()
+                .filter(candidate -> candidate.matchPath(request.path()).isPresent())
+                .min(Comparator.comparing(candidate -> !candidate.acceptsMethod(request.method())))
+                .orElse(null);
+        core.getAuthenticator()
+                .authenticate(
+                        readBearerToken(request.authorization()),
+                        grant -> {
+                            new AuditRecord(core, grant, request, route).recordRefusal(refusal.getCode());
+                            onRefused.accept(refusal);
+                        },
+                        invalidToken -> onRefused.accept(refusal));
+    }
+
+    private static void validateHead(ApiRequest request, ApiRoute route) {
         Map<String, String> parameters = route.matchPath(request.path()).orElseThrow();
-        String documentId = ApiCall.getDocumentId(parameters);
         if (parameters.containsKey("id")) {
-            requireValidDocumentId(documentId);
+            requireValidDocumentId(ApiCall.getDocumentId(parameters));
         }
         route.requireKnownParameters(request.query().keySet());
         if (request.ifMatch() != null && !route.acceptsIfMatch()) {
             throw Json.createMalformed("This request does not support the header If-Match");
         }
-        core.getAuthenticator()
-                .authenticate(
-                        readBearerToken(request.authorization()),
-                        grant -> {
-                            var admission = new Admission(route, parameters, request, grant);
-                            admission.requireAccess();
-                            onAdmitted.accept(admission);
-                        },
-                        onRefused);
+        if (request.ifNoneMatch() != null && !route.acceptsIfNoneMatch()) {
+            throw Json.createMalformed("This request does not support the header If-None-Match");
+        }
     }
 
     /** Runs {@code task} once, as soon as no call is executing. */
@@ -205,7 +231,7 @@ public final class HttpApi {
 
     private static ApiRoute findRoute(ApiRequest request) {
         for (ApiRoute route : ROUTES) {
-            if (route.method().equals(request.method())
+            if (route.acceptsMethod(request.method())
                     && route.matchPath(request.path()).isPresent()) {
                 return route;
             }
@@ -217,8 +243,12 @@ public final class HttpApi {
                         ErrorCode.METHOD_NOT_ALLOWED, "This resource supports " + String.join(", ", methods));
     }
 
+    private static boolean hasBearerToken(@Nullable String authorization) {
+        return authorization != null && authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    }
+
     public static String readBearerToken(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+        if (authorization == null || !hasBearerToken(authorization)) {
             throw new RefusalException(
                     ErrorCode.INVALID_TOKEN, "The request needs the header Authorization: Bearer JWT");
         }

@@ -57,10 +57,17 @@ record ResolutionParts(byte[] request, List<Delta> parts) {
         return SuggestionRoutes.submitDerivedEdit(call, request, baseSeq, parts.get(0))
                 .thenCompose(first -> submitLaterParts(call, 1, baseSeq, first).exceptionally(failure -> {
                     // A 4xx would promise that nothing changed.
+                    RefusalException refusal = HttpApi.toRefusal(failure);
+                    if (!refusal.getCode().isRetryable()) {
+                        throw new RefusalException(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "Only a part of the decision is saved, and the rest is refused (%s). Read the suggestions again"
+                                        .formatted(refusal.getMessage()));
+                    }
                     throw new RefusalException(
                             ErrorCode.UNAVAILABLE,
                             "Only a part of the decision is saved (%s). Repeat the request"
-                                    .formatted(HttpApi.toRefusal(failure).getMessage()),
+                                    .formatted(refusal.getMessage()),
                             RETRY_MILLIS);
                 }));
     }

@@ -47,29 +47,36 @@ final class ReturnedDraftRoutes {
             throw Json.createMalformed("The Content-Type must be " + DocxFormat.MEDIA_TYPE);
         }
         boolean isSuggester = call.isSuggester();
-        return readSentVersion(call, sentSeq)
+        // The suggestions would confirm a guess of an earlier version's text.
+        return call.getVersions()
+                .readPermittedBase(sentSeq)
                 .thenCompose(sent -> SuggestionRoutes.readAuthorNames(call, sent.chunks())
                         .thenCompose(names -> call.parseBodyMetered((body, meter) -> DocxRoutes.runMetered(
                                 body, meter, memory -> compareFile(call, isSuggester, sent, names, body, memory)))))
                 .thenCompose(comparison -> SuggestionRoutes.submitDerivedEdit(
                                 call, comparison.request, sentSeq, comparison.result.edit())
-                        .thenCompose(committed ->
-                                importThreads(call, committed.seq(), comparison).thenApply(stored -> committed))
-                        .thenApply(committed -> ApiResponse.createJson(200, json -> {
-                            json.writeNumberField("seq", committed.seq());
-                            json.writeNumberField("trackedCount", comparison.result.trackedCount());
-                            json.writeNumberField("untrackedCount", comparison.result.untrackedCount());
-                            DocxRoutes.writeOmissions(json, comparison.omissions.getCounts());
-                        })));
+                        .thenCompose(committed -> importThreads(call, committed.seq(), comparison)
+                                .thenApply(areStored -> ApiResponse.createJson(200, json -> {
+                                    json.writeNumberField("seq", committed.seq());
+                                    json.writeNumberField("trackedCount", comparison.result.trackedCount());
+                                    json.writeNumberField("untrackedCount", comparison.result.untrackedCount());
+                                    DocxRoutes.writeOmissions(
+                                            json,
+                                            areStored
+                                                    ? comparison.omissions.getCounts()
+                                                    : DocxComments.addOmissions(
+                                                            comparison.omissions.getCounts(), comparison.threads));
+                                }))));
     }
 
-    private static CompletableFuture<Void> importThreads(ApiCall call, long seq, Comparison comparison) {
+    private static CompletableFuture<Boolean> importThreads(ApiCall call, long seq, Comparison comparison) {
         if (comparison.threads.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(true);
         }
         return DocxComments.storeThreads(
                 call,
                 seq,
+                !comparison.result.edit().isEmpty(),
                 HistoryRoutes.readVersion(call, seq)
                         .thenCompose(version -> call.parseBodyMetered((body, meter) -> DocxRoutes.runMetered(
                                 body,
@@ -79,14 +86,6 @@ final class ReturnedDraftRoutes {
                                         DeltaCodec.decode(comparison.fileContent),
                                         DeltaCodec.decode(version.chunks().joinChunks()),
                                         memory)))));
-    }
-
-    /** The suggestions would confirm a guess of an earlier version's text. */
-    private static CompletableFuture<DocumentResponse.Content> readSentVersion(ApiCall call, long sentSeq) {
-        return HistoryRoutes.readVersion(call, 0)
-                .thenCompose(current -> current.seq() == sentSeq
-                        ? CompletableFuture.completedFuture(current)
-                        : HistoryRoutes.readSelectedVersion(call));
     }
 
     private static Comparison compareFile(

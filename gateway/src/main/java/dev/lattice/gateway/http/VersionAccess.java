@@ -1,17 +1,22 @@
 package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.SuggestionMark;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.comment.CommentChange;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * apart from those that this class sends itself. See docs/integrators/security.md#history.
  */
 final class VersionAccess {
+    /** These steps of {@link ApiCall#createRequestKey} follow the types of requests, which are bytes. */
+    private static final int BASE_VERSION_STEP = 256;
+
+    private static final int CURRENT_VERSION_STEP = 257;
+
     /** Their values are from a fixed list. Any other string value may be confidential. */
     private static final Set<String> ENUM_KEYS =
             Set.of("script", "block", "align", "refForm", "merged", "removed", "break");
@@ -43,15 +53,20 @@ final class VersionAccess {
 
     private final ApiCall call;
     private final Grant grant;
-    private final Function<DocumentRequest, CompletableFuture<DocumentResponse>> sendUnchecked;
+    private final Sender sender;
 
     /** The versions that were current during this call, or that its edit has produced. */
     private final Set<Long> currentSeqs = new HashSet<>();
 
-    VersionAccess(ApiCall call, Function<DocumentRequest, CompletableFuture<DocumentResponse>> sendUnchecked) {
+    /** Sends a request without a check of access. The owner logs its refusal under {@code key}, or answers with the logged one. */
+    interface Sender {
+        CompletableFuture<DocumentResponse> sendUnchecked(DocumentRequest request, @Nullable RequestKey key);
+    }
+
+    VersionAccess(ApiCall call, Sender sender) {
         this.call = call;
         this.grant = call.getGrant();
-        this.sendUnchecked = sendUnchecked;
+        this.sender = sender;
     }
 
     /** Returns {@code request} with the token's first version in place of its own, or throws {@code HISTORY_FORBIDDEN}. */
@@ -118,17 +133,61 @@ final class VersionAccess {
      */
     CompletableFuture<Delta> deriveEdit(
             long baseSeq, Delta requestedEdit, Function<ByteChunks, CompletableFuture<Delta>> deriveEdit) {
-        return confirmBase(baseSeq)
-                .thenCompose(confirmed -> sendUnchecked.apply(new DocumentRequest.ReadContent(baseSeq)))
-                .thenCompose(base -> deriveEdit.apply(((DocumentResponse.Content) base).chunks()))
+        return readBase(baseSeq)
+                .thenCompose(base -> deriveEdit.apply(base.chunks()))
                 .thenCompose(edit -> confirmValues(baseSeq, requestedEdit, edit).thenApply(confirmed -> edit));
+    }
+
+    /** Reads version {@code seq} for a write whose answer shows its text, so the caller must be permitted to read it. */
+    CompletableFuture<DocumentResponse.Content> readPermittedBase(long seq) {
+        return readBase(seq).thenCompose(base -> confirmVersion(seq).thenApply(confirmed -> base));
+    }
+
+    /**
+     * Returns whether version {@code seq} is the current one, or was at an earlier attempt under this call's Idempotency-Key, which may
+     * itself have made it past. The owner's logged refusal of the next version is the record of that.
+     *
+     * @param generation 0 for any
+     */
+    CompletableFuture<Boolean> wasCurrent(long seq, long generation) {
+        RequestKey key =
+                findKey(CURRENT_VERSION_STEP, new ByteWriter().writeVarint(seq).writeVarint(generation));
+        return sender.sendUnchecked(DocumentRequest.ReadEntries.HEAD, key)
+                .thenApply(DocumentResponse.Entries.class::cast)
+                .thenCompose(head -> {
+                    boolean isCurrent = head.findHeadSeq().equals(OptionalLong.of(seq))
+                            && (generation == 0 || generation == head.generation());
+                    return isCurrent && key != null
+                            ? sender.sendUnchecked(new DocumentRequest.ReadContent(seq + 1), key)
+                                    .thenApply(nextVersion -> false)
+                            : CompletableFuture.completedFuture(isCurrent);
+                })
+                .exceptionally(failure -> {
+                    RefusalException refusal = HttpApi.toRefusal(failure);
+                    if (refusal.getCode() != ErrorCode.FUTURE_SEQ) {
+                        throw refusal;
+                    }
+                    return true;
+                });
     }
 
     /** Returns a page of all authors. The caller may get only the names of users whose IDs it cannot have guessed. */
     CompletableFuture<List<Author>> readAllAuthors(String afterUser) {
-        return sendUnchecked
-                .apply(new DocumentRequest.ListAuthors(afterUser))
+        return sender.sendUnchecked(new DocumentRequest.ListAuthors(afterUser), null)
                 .thenApply(page -> ((DocumentResponse.Authors) page).authors());
+    }
+
+    /** A refusal, as of a version that does not exist yet, holds for all attempts of the call. */
+    private CompletableFuture<DocumentResponse.Content> readBase(long seq) {
+        return confirmBase(seq)
+                .thenCompose(confirmed -> sender.sendUnchecked(
+                        new DocumentRequest.ReadContent(seq),
+                        findKey(BASE_VERSION_STEP, new ByteWriter().writeVarint(seq))))
+                .thenApply(DocumentResponse.Content.class::cast);
+    }
+
+    private @Nullable RequestKey findKey(int step, ByteWriter arguments) {
+        return call.hasIdempotencyKey() ? call.createRequestKey(step, arguments.toByteArray()) : null;
     }
 
     /** Completes if the token permits reading version {@code seq}, or if that is the current one. */
@@ -136,8 +195,8 @@ final class VersionAccess {
         if (currentSeqs.contains(seq) || grant.getHistoryVersions().contains(seq)) {
             return CompletableFuture.completedFuture(null);
         }
-        return sendUnchecked.apply(new DocumentRequest.ReadContent(0)).thenAccept(current -> {
-            if (((DocumentResponse.Content) current).seq() != seq) {
+        return wasCurrent(seq, 0).thenAccept(isCurrent -> {
+            if (!isCurrent) {
                 grant.requireVersion(seq);
             }
             currentSeqs.add(seq);

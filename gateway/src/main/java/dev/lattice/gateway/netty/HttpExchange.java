@@ -65,6 +65,7 @@ final class HttpExchange {
         if (executing) {
             reservation.cancel();
         } else {
+            recordRefusal(ErrorCode.REQUEST_TIMEOUT);
             reservation.release();
         }
     }
@@ -97,6 +98,7 @@ final class HttpExchange {
     }
 
     void refuse(RefusalException refusal) {
+        recordRefusal(refusal.getCode());
         worker.metrics().countRefusal(refusal.getCode());
         ApiResponse problem = ApiResponse.createProblem(refusal);
         respond(
@@ -105,12 +107,24 @@ final class HttpExchange {
                         : problem);
     }
 
+    private void recordRefusal(ErrorCode code) {
+        if (admission != null) {
+            admission.recordRefusal(code);
+        }
+    }
+
     private void dispatch() {
         Map<String, List<String>> query = parseTarget();
         String origin = head.headers().get(HttpHeaderNames.ORIGIN);
         // Behind a proxy that rewrites Host, the editor's own scripts would otherwise look foreign.
         if (origin != null && path.startsWith(API_PREFIX)) {
-            worker.origins().requireAllowedOrigin(origin, head.headers().get(HttpHeaderNames.HOST));
+            try {
+                worker.origins().requireAllowedOrigin(origin, head.headers().get(HttpHeaderNames.HOST));
+            } catch (RefusalException refusal) {
+                connection.suspendInput();
+                worker.api().refuseRequest(createRequest(query), refusal, this::refuse);
+                return;
+            }
             allowedOrigin = origin;
         }
         Optional<String> streamDocumentId = WebSocketHandshake.findDocumentId(path);
@@ -130,17 +144,20 @@ final class HttpExchange {
             servePublicResource();
         } else {
             connection.suspendInput();
-            var request = new ApiRequest(
-                    head.method().name(),
-                    path,
-                    query,
-                    head.headers().get(HttpHeaderNames.AUTHORIZATION),
-                    head.headers().get("Idempotency-Key"),
-                    head.headers().get(HttpHeaderNames.CONTENT_TYPE),
-                    joinHeaders(HttpHeaderNames.IF_MATCH),
-                    joinHeaders(HttpHeaderNames.IF_NONE_MATCH));
-            worker.api().admitRequest(request, this::acceptBody, this::refuse);
+            worker.api().admitRequest(createRequest(query), this::acceptBody, this::refuse);
         }
+    }
+
+    private ApiRequest createRequest(Map<String, List<String>> query) {
+        return new ApiRequest(
+                head.method().name(),
+                path,
+                query,
+                head.headers().get(HttpHeaderNames.AUTHORIZATION),
+                head.headers().get("Idempotency-Key"),
+                head.headers().get(HttpHeaderNames.CONTENT_TYPE),
+                joinHeaders(HttpHeaderNames.IF_MATCH),
+                joinHeaders(HttpHeaderNames.IF_NONE_MATCH));
     }
 
     private @Nullable String joinHeaders(CharSequence name) {
@@ -223,6 +240,7 @@ final class HttpExchange {
         requireBodyLimit(announcedBytes, newAdmission);
         user = newAdmission.getUser();
         if (!connection.isOpen()) {
+            newAdmission.recordRefusal(ErrorCode.REQUEST_TIMEOUT);
             return;
         }
         reserveBody(announcedBytes);
@@ -278,6 +296,9 @@ final class HttpExchange {
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set("X-Content-Type-Options", "nosniff");
         response.headers().forEach(headers::set);
+        if (response.status() == HttpResponseStatus.NOT_MODIFIED.code()) {
+            headers.remove(HttpHeaderNames.CONTENT_LENGTH);
+        }
         if (allowedOrigin != null) {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigin)
                     .set(

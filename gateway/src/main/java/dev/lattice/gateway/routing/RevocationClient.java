@@ -88,7 +88,7 @@ public final class RevocationClient {
             DocumentResponse.Failure reported = Objects.requireNonNullElse(firstFailure, failure);
             firstFailure = reported;
 
-            if (failure.code().getHttpStatus() >= ErrorCode.INTERNAL_ERROR.getHttpStatus()
+            if (failure.code().isServerError()
                     && !candidates.isEmpty()
                     && !job.isCancelled()
                     && loop.getNanoTime() - startNanos < STORE_TIMEOUT_NANOS) {

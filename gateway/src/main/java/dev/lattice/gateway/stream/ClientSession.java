@@ -53,6 +53,10 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
     private final SessionTimeouts timeouts;
     private State state = State.CONNECTED;
     private ClientMessage.@Nullable Open openRequest;
+
+    /** The verified token of an open that has no audit record yet. */
+    private @Nullable Grant openingGrant;
+
     private String clientId = "";
     private UserQuotas.@Nullable Quota quota;
     private @Nullable DocumentStream stream;
@@ -239,7 +243,10 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
             return;
         }
         ErrorCode code = refusal.getCode();
-        context.metrics().countRefusal(code);
+        context.metrics().countRefusal(code); // A rate limit refuses too many opens to record them.
+        if (code != ErrorCode.RATE_LIMITED) {
+            auditOpen(code.getWireName());
+        }
         connection.send(new ServerMessage.Failure(
                         code.getWireName(), refusal.getMessage(), code.isRetryable(), refusal.getRetryAfterMillis())
                 .toBytes());
@@ -305,7 +312,7 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
             return;
         }
         state = State.OPEN;
-        auditOpen(getGrant(), "ok");
+        auditOpen("ok");
         timeouts.scheduleExpiry();
         ClientMessage.Open request = Objects.requireNonNull(openRequest);
         featureLevel =
@@ -396,7 +403,12 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
         hub.admit(() -> context.authenticator().authenticate(open.token(), this::joinDocument, this::fail));
     }
 
-    private void auditOpen(Grant grant, String outcome) {
+    private void auditOpen(String outcome) {
+        Grant grant = openingGrant;
+        openingGrant = null;
+        if (grant == null) {
+            return;
+        }
         String action = Objects.requireNonNull(openRequest).generation() == 0 ? "open" : "resume";
         AuditLog.writeRecord(context.authenticator().getTimeMillis(), action, grant, documentId, outcome, Map.of());
     }
@@ -405,12 +417,8 @@ final class ClientSession implements ConnectionListener, SharedReservations.Hold
         if (state != State.OPENING) {
             return;
         }
-        try {
-            access.adoptGrant(newGrant);
-        } catch (RefusalException refusal) {
-            auditOpen(newGrant, refusal.getCode().getWireName());
-            throw refusal;
-        }
+        openingGrant = newGrant;
+        access.adoptGrant(newGrant);
         UserQuotas.Quota userQuota = context.quotas().getQuota(newGrant.user());
         userQuota.addConnection();
         quota = userQuota;

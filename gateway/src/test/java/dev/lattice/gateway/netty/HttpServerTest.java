@@ -148,7 +148,7 @@ class HttpServerTest {
         assertProblem(send("GET", "/v1/unknown", ADMIN, ""), ErrorCode.NOT_FOUND);
         HttpResponse<String> wrongMethod = send("PATCH", EDITS_PATH, ADMIN, "");
         assertProblem(wrongMethod, ErrorCode.METHOD_NOT_ALLOWED);
-        assertThat(wrongMethod.headers().firstValue("Allow")).contains("POST, GET");
+        assertThat(wrongMethod.headers().firstValue("Allow")).contains("POST, GET, HEAD");
 
         assertThat(MAPPER.readTree(send("GET", DOCUMENT_PATH, EDITOR, "").body())
                         .get("seq")

@@ -34,9 +34,13 @@ public sealed interface CommentChange extends Encodable {
         return reader.readByte() == Addition.KIND ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty();
     }
 
-    /** Returns whether {@code encoded} removes text, of which comments keep no history. */
-    static boolean erasesText(byte[] encoded) {
-        return encoded[0] == Rewrite.KIND || encoded[0] == Removal.KIND;
+    /** Returns whether {@code encoded} rewrites, deletes, shares, resolves or reopens something, of which comments keep no history. */
+    static boolean altersExisting(byte[] encoded) {
+        return encoded[0] != Addition.KIND && encoded[0] != Reply.KIND && !isImport(encoded);
+    }
+
+    static boolean isImport(byte[] encoded) {
+        return encoded[0] == Import.KIND;
     }
 
     /** A change of the thread that has the comment {@code commentId}. */

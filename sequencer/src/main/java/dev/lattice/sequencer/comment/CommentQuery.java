@@ -88,7 +88,10 @@ sealed interface CommentQuery {
         private List<StoredThread> trackedThreads = List.of();
         private AnchorTracker newAnchors = new AnchorTracker(List.of(), Optional.empty());
 
-        Change(DocumentRequest.ChangeComments request, long nowMillis) {
+        private final boolean isHeld;
+
+        Change(DocumentRequest.ChangeComments request, long nowMillis, boolean isHeld) {
+            this.isHeld = isHeld;
             this.request = request;
             this.nowMillis = nowMillis;
         }
@@ -101,7 +104,7 @@ sealed interface CommentQuery {
             }
             ThreadEditor.Result result;
             try {
-                result = new ThreadEditor(view, request, nowMillis)
+                result = new ThreadEditor(view, request, nowMillis, isHeld)
                         .computeChange(CommentChange.readFrom(new ByteReader(request.change())));
             } catch (ThreadEditor.RefusedException refusal) {
                 return Outcome.fromResponse(refusal.toFailure());

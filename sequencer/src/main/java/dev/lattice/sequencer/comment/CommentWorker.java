@@ -87,7 +87,9 @@ final class CommentWorker implements DocumentLog.Listener {
 
     void changeThreads(DocumentRequest.ChangeComments request, Job job, Consumer<DocumentResponse> respond) {
         long nowMillis = document.getStampClock().getTimeMillis();
-        addTask(new Task(job, new CommentQuery.Change(request, nowMillis), () -> findRefusal(request), respond));
+        boolean isHeld = document.getLatestHold().isActive();
+        addTask(new Task(
+                job, new CommentQuery.Change(request, nowMillis, isHeld), () -> findRefusal(request, isHeld), respond));
     }
 
     /** Announces the threads to which {@code edit} or a later entry brings text back. */
@@ -106,8 +108,11 @@ final class CommentWorker implements DocumentLog.Listener {
     }
 
     /** A failover may yet lose a hold or a freeze that has not committed, so those give a retryable refusal. */
-    private Optional<Failure> findRefusal(DocumentRequest.ChangeComments request) {
-        if (document.getLatestHold().isActive() && CommentChange.erasesText(request.change())) {
+    private Optional<Failure> findRefusal(DocumentRequest.ChangeComments request, boolean wasHeld) {
+        if (document.getLatestHold().isActive() && !wasHeld && CommentChange.isImport(request.change())) {
+            return Optional.of(Failures.createOverloaded("a legal hold is being placed"));
+        }
+        if (document.getLatestHold().isActive() && CommentChange.altersExisting(request.change())) {
             return Optional.of(
                     document.getCommittedHead().hold().isActive()
                             ? Failures.createPermanent(

@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class FileMerge {
     private static final long MINUTE_MILLIS = 60_000;
 
+    /**
+     * A user who may not keep the file's names gets the time of the import too. The ID then ends with the file's minute modulo this, by
+     * which a later import recognizes the comment.
+     */
+    private static final long MINUTE_MODULUS = 10_000;
+
     /** A stored thread with the file's replies and state. */
     static final class Extension {
         final StoredThread stored;
@@ -50,8 +56,17 @@ final class FileMerge {
     private final long nowMillis;
     private final boolean keepsNames;
 
+    /** Under a legal hold, a file resolves no existing thread. */
+    private final boolean isHeld;
+
     FileMerge(
-            List<StoredThread> storedThreads, Commenter commenter, long changeId, long nowMillis, boolean keepsNames) {
+            List<StoredThread> storedThreads,
+            Commenter commenter,
+            long changeId,
+            long nowMillis,
+            boolean keepsNames,
+            boolean isHeld) {
+        this.isHeld = isHeld;
         this.commenter = commenter;
         this.ids = new SplittableRandom(changeId);
         this.nowMillis = nowMillis;
@@ -92,11 +107,11 @@ final class FileMerge {
                         side, thread.start(), thread.end(), thread.isResolved(), newComments));
             }
         } else if (!newComments.isEmpty()
-                || (thread.isResolved() && !target.thread().isResolved())) {
+                || (thread.isResolved() && !isHeld && !target.thread().isResolved())) {
             StoredThread stored = target;
             Extension extension = extensionsById.computeIfAbsent(stored.thread().id(), id -> new Extension(stored));
             extension.comments.addAll(newComments);
-            extension.isResolved = thread.isResolved();
+            extension.isResolved = thread.isResolved() && (extension.isResolved || !isHeld);
         }
     }
 
@@ -110,7 +125,8 @@ final class FileMerge {
                     known.name().equals(comment.name()) || known.name().equals(selectName(comment));
             if (hasAuthor
                     && (comment.timeMillis() == 0
-                            || comment.timeMillis() / MINUTE_MILLIS == known.timeMillis() / MINUTE_MILLIS)) {
+                            || comment.timeMillis() / MINUTE_MILLIS == known.timeMillis() / MINUTE_MILLIS
+                            || known.id() % MINUTE_MODULUS == encodeMinute(comment))) {
                 iterator.remove();
                 return candidate.stored;
             }
@@ -119,13 +135,18 @@ final class FileMerge {
     }
 
     private Comment adoptComment(Comment comment) {
+        long id = Comment.createId(ids.nextLong());
         return new Comment(
-                Comment.createId(ids.nextLong()),
+                keepsNames ? id : Math.max(1, id / MINUTE_MODULUS) * MINUTE_MODULUS + encodeMinute(comment),
                 commenter.user(),
                 selectName(comment),
-                comment.timeMillis() == 0 ? nowMillis : comment.timeMillis(),
+                comment.timeMillis() == 0 || !keepsNames ? nowMillis : comment.timeMillis(),
                 comment.text(),
                 false);
+    }
+
+    private static long encodeMinute(Comment comment) {
+        return Math.floorMod(comment.timeMillis() / MINUTE_MILLIS, MINUTE_MODULUS);
     }
 
     private String selectName(Comment comment) {

@@ -49,9 +49,11 @@ final class ThreadEditor {
     private final long changeId;
     private final long firstSeq;
     private final long nowMillis;
+    private final boolean isHeld;
 
     /** The anchors of the sides that the request's user may read must be current. */
-    ThreadEditor(CommentView view, DocumentRequest.ChangeComments request, long nowMillis) {
+    ThreadEditor(CommentView view, DocumentRequest.ChangeComments request, long nowMillis, boolean isHeld) {
+        this.isHeld = isHeld;
         this.view = view;
         this.commenter = request.commenter();
         this.changeId = request.changeId();
@@ -151,7 +153,8 @@ final class ThreadEditor {
     }
 
     private List<StoredThread> importThreads(CommentChange.Import file) {
-        var merge = new FileMerge(streamReadableThreads().toList(), commenter, changeId, nowMillis, file.keepsNames());
+        var merge = new FileMerge(
+                streamReadableThreads().toList(), commenter, changeId, nowMillis, file.keepsNames(), isHeld);
         file.list().threads().forEach(merge::addThread);
         List<StoredThread> changed = new ArrayList<>(createThreads(file.list().seq(), merge.getNewThreads()));
         merge.getExtensions()

@@ -88,6 +88,12 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
     void dismissConflict(long conflictId, long marksSeq) {
         if (marksSeq > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(marksSeq, document.getCommittedSeq()));
+        } else if (document.isFreezeAppended()) {
+            document.awaitCommit(
+                    () -> respond.accept(Failures.createPermanent(
+                            ErrorCode.DOCUMENT_FROZEN,
+                            "Document " + document.getDocumentId() + " is frozen, and so are its conflicts")),
+                    respond::accept);
         } else {
             commitEdit(new MarkEdit.Dismissal(conflictId, marksSeq == 0 ? document.getCommittedSeq() : marksSeq));
         }

@@ -2,6 +2,9 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.RequestKey;
+import dev.lattice.protocol.comment.CommentChange;
+import dev.lattice.protocol.comment.ThreadList;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -10,13 +13,15 @@ import dev.lattice.sequencer.shard.ServedShards;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.store.LogRecord;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives all attempts of a write one outcome, however late they arrive. They run one at a time, and a permanent refusal is
- * committed before it is reported. Of the successes, only a version's name and a legal hold are logged with
- * their key: repeating any other changes nothing.
+ * committed before it is reported. So is a success whose repetition could be refused, or change something. A version's name
+ * and a legal hold log their key themselves, and edits and changed threads have IDs of their own.
  */
 public final class KeyedRequests {
     private final ServedShards shards;
@@ -27,7 +32,12 @@ public final class KeyedRequests {
     }
 
     /** Runs {@code handler}, unless another attempt with {@code key} has an outcome.  */
-    void handleRequest(String documentId, RequestKey key, Responder respond, Consumer<Responder> handler) {
+    void handleRequest(
+            String documentId,
+            RequestKey key,
+            DocumentRequest request,
+            Responder respond,
+            Consumer<Responder> handler) {
         if (!runningKeys.add(key)) {
             // The gateway repeats the request.
             respond.accept(new Failure(ErrorCode.UNAVAILABLE, "Another attempt of this request is running", 0));
@@ -39,18 +49,31 @@ public final class KeyedRequests {
         });
         Consumer<Failure> onFailure = failure -> {
             if (failure.code() == ErrorCode.DOCUMENT_DELETED) {
-                // No attempt can change the document now, and a repeated deletion succeeds.
-                handler.accept(finish);
+                // No attempt can change the document now. A repeated deletion succeeds, unless it was refused.
+                shards.openForRestore(
+                        documentId,
+                        tombstone -> tombstone
+                                .getTasks()
+                                .findLoggedResponseOfDeleted(
+                                        respond.job(),
+                                        key,
+                                        logged -> logged.filter(response -> request instanceof DocumentRequest.Delete)
+                                                .ifPresentOrElse(finish, () -> handler.accept(finish)),
+                                        finish::accept),
+                        finish::accept);
             } else {
                 finish.accept(failure);
             }
         };
         shards.openDocument(
-                documentId, document -> new Attempt(document, key, finish).start(handler, onFailure), onFailure);
+                documentId,
+                document -> new Attempt(document, key, request, finish).start(handler, onFailure),
+                onFailure);
     }
 
     /** As a listener, it keeps the document open while the handler runs. */
-    private record Attempt(DocumentLog document, RequestKey key, Responder respond) implements DocumentLog.Listener {
+    private record Attempt(DocumentLog document, RequestKey key, DocumentRequest request, Responder respond)
+            implements DocumentLog.Listener {
         void start(Consumer<Responder> handler, Consumer<Failure> onFailure) {
             document.awaitCommit(
                     () -> document.getTasks()
@@ -76,13 +99,27 @@ public final class KeyedRequests {
             }));
         }
 
+        /** An outcome outlasts the erasure of its document, so it must hold no text. */
+        private @Nullable DocumentResponse selectLoggedOutcome(DocumentResponse response) {
+            if (response instanceof Failure failure) {
+                return failure.code().isRetryable() ? null : failure;
+            }
+            if (request instanceof DocumentRequest.ChangeComments change && CommentChange.isImport(change.change())) {
+                return DocumentResponse.Comments.fromList(
+                        new ThreadList(((DocumentResponse.Comments) response).readSeq(), List.of()));
+            }
+            return request instanceof DocumentRequest.StoreConflict
+                            || request instanceof DocumentRequest.ResolveConflict
+                    ? response
+                    : null;
+        }
+
         private void reportResponse(DocumentResponse response) {
-            boolean isLogged =
-                    response instanceof Failure failure && !failure.code().isRetryable();
-            if (!isLogged || document.isDeletionCommitted()) {
+            DocumentResponse outcome = selectLoggedOutcome(response);
+            if (outcome == null || document.isDeletionCommitted()) {
                 respond.accept(response);
             } else if (document.canAppend()) {
-                document.appendRecord(new LogRecord.RequestRefusal(document.getDocumentId(), key, response));
+                document.appendRecord(new LogRecord.RequestRefusal(document.getDocumentId(), key, outcome));
                 document.awaitCommit(() -> respond.accept(response), respond::accept);
             } else {
                 respond.accept(Failures.createBacklogFull());

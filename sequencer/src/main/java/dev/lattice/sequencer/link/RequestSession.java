@@ -62,24 +62,34 @@ public final class RequestSession implements LinkListener {
                         response,
                         result -> sendResponse(frame, job, result)));
         if (frame.request() instanceof DocumentRequest.Keyed keyed) {
-            DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(keyed.request()));
-            context.keyedRequests()
-                    .handleRequest(
-                            frame.documentId(),
-                            keyed.key(),
-                            respond,
-                            keyedRespond -> checkRequest(frame.documentId(), innerRequest, keyed.key(), keyedRespond));
+            unwrapGeneration(
+                    frame.documentId(),
+                    DocumentRequest.readFrom(new ByteReader(keyed.request())),
+                    keyed.key(),
+                    respond);
         } else {
-            checkRequest(frame.documentId(), frame.request(), null, respond);
+            unwrapGeneration(frame.documentId(), frame.request(), null, respond);
         }
     }
 
-    private void checkRequest(String documentId, DocumentRequest request, @Nullable RequestKey key, Responder respond) {
-        if (request instanceof DocumentRequest.IfGeneration conditional) {
-            DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(conditional.request()));
-            checkRequest(documentId, innerRequest, key, conditional.generation(), conditional.requiredSeq(), respond);
+    private void unwrapGeneration(
+            String documentId, DocumentRequest wrapped, @Nullable RequestKey key, Responder respond) {
+        var conditional = wrapped instanceof DocumentRequest.IfGeneration condition ? condition : null;
+        DocumentRequest request =
+                conditional == null ? wrapped : DocumentRequest.readFrom(new ByteReader(conditional.request()));
+        var check = conditional == null
+                ? GenerationCheck.forRequest(request, 0, 0)
+                : GenerationCheck.forRequest(request, conditional.generation(), conditional.requiredSeq());
+        if (key == null) {
+            checkRequest(documentId, request, null, check, respond);
         } else {
-            checkRequest(documentId, request, key, 0, 0, respond);
+            context.keyedRequests()
+                    .handleRequest(
+                            documentId,
+                            key,
+                            request,
+                            respond,
+                            keyedRespond -> checkRequest(documentId, request, key, check, keyedRespond));
         }
     }
 
@@ -87,10 +97,8 @@ public final class RequestSession implements LinkListener {
             String documentId,
             DocumentRequest request,
             @Nullable RequestKey key,
-            long generation,
-            long requiredSeq,
+            GenerationCheck check,
             Responder respond) {
-        var check = GenerationCheck.forRequest(request, generation, requiredSeq);
         if (request instanceof DocumentRequest.SubmitEdit submit) {
 
             EditRequest.handleRequest(context, documentId, submit, check, respond);

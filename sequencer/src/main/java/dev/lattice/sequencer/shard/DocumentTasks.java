@@ -1,5 +1,8 @@
 package dev.lattice.sequencer.shard;
 
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RequestKey;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
@@ -8,6 +11,8 @@ import dev.lattice.store.ClientRecord;
 import dev.lattice.store.DocumentReader;
 import dev.lattice.store.LogRecord;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,6 +65,27 @@ public final class DocumentTasks {
             Consumer<Failure> onFailure) {
         // A record that leaves the overlay after this copy is in the store's snapshot, which opens later.
         readStore(job, taskClass, overlay.copyRecords(), query, onSuccess, onFailure);
+    }
+
+    /** Looks up the outcome of a request, which is stored outside the document. Unlike other operations, it outlasts a deletion. */
+    public void findLoggedResponseOfDeleted(
+            Job job, RequestKey key, Consumer<Optional<DocumentResponse>> onSuccess, Consumer<Failure> onFailure) {
+        var result = new CompletableFuture<Optional<DocumentResponse>>();
+        readCommitted(
+                job,
+                TaskClass.LOOKUP,
+                reader -> result.complete(reader.findLoggedResponse(key)),
+                isComplete -> onSuccess.accept(result.join()),
+                failure -> {
+                    if (failure.code() != ErrorCode.DOCUMENT_DELETED) {
+                        onFailure.accept(failure);
+                    } else if (result.isDone()) {
+                        onSuccess.accept(result.join());
+                    } else {
+                        onFailure.accept(
+                                Failures.createOverloaded("it could not read the outcome of an earlier attempt"));
+                    }
+                });
     }
 
     /** Reads the row of a client that has no unapplied record. */
