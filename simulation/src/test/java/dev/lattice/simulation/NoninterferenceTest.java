@@ -24,6 +24,7 @@ import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.PartialDownload;
+import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.io.IOException;
@@ -286,6 +287,10 @@ class NoninterferenceTest {
                     download,
                     0,
                     GatewayChoice.UNSTATED));
+            // A new subscription announces each side, and the delays decide how many of those follow OPENED.
+            if (connection.messages.removeIf(ServerMessage.CommentsChanged.class::isInstance)) {
+                connection.messages.add(new ServerMessage.CommentsChanged());
+            }
             gateway.sendMessage(connection, new ClientMessage.RefreshToken(gateway.issueToken(reader)));
             for (String id : deal.hiddenThreadIds) {
                 gateway.sendRequest(COLLEAGUE, "PUT", SharedDeal.PATH + "/comments/" + id + "/resolution", "");
