@@ -1,9 +1,9 @@
 import { type Op } from "../../src/node.js";
 import { type ApiResponse, type Caller } from "./support/caller.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug } from "./support/scenario.js";
 
 // In the control, the users have the history permission.
-testOpenBug(
+testFixedBug(
   "features-4: a repetition without the history permission gets the first answer",
   async ({ createCaller, isControl }) => {
     const admin = createCaller({ sub: "admin" });
@@ -45,7 +45,7 @@ testOpenBug(
 );
 
 // In the control, the requests in between are left out.
-testOpenBug(
+testFixedBug(
   "features-8: all attempts under one key have the first one's outcome",
   async ({ createCaller, isControl }) => {
     const ann = createCaller({ sub: "ann" });
@@ -119,20 +119,23 @@ testOpenBug(
 );
 
 // In the control, the document is not frozen.
-testOpenBug("features-9: an import into a frozen document gets a final answer", async ({ createCaller, isControl }) => {
-  const ann = createCaller({ sub: "ann" });
-  for (const id of ["deal", "word"]) await ann.requireSuccess("PUT", id, { text: "Pay 100 now.\n" });
-  await ann.requireSuccess("POST", "word/comments", { seq: 1, start: 0, end: 3, text: "Agreed." });
-  const file = await ann.exportDocx("word");
-  const answers: ApiResponse[] = [];
-  if (!isControl) await ann.requireSuccess("POST", "deal/freeze", { seq: 1 });
-  for (let count = 0; count < 5; count++)
-    answers.push(await ann.sendRequest("POST", "deal/suggestions?seq=1", file, { "idempotency-key": "key-1" }));
-  return answers.every(({ status }) => status >= 500) ? ["every attempt got a status that asks for another"] : [];
-});
+testFixedBug(
+  "features-9: an import into a frozen document gets a final answer",
+  async ({ createCaller, isControl }) => {
+    const ann = createCaller({ sub: "ann" });
+    for (const id of ["deal", "word"]) await ann.requireSuccess("PUT", id, { text: "Pay 100 now.\n" });
+    await ann.requireSuccess("POST", "word/comments", { seq: 1, start: 0, end: 3, text: "Agreed." });
+    const file = await ann.exportDocx("word");
+    const answers: ApiResponse[] = [];
+    if (!isControl) await ann.requireSuccess("POST", "deal/freeze", { seq: 1 });
+    for (let count = 0; count < 5; count++)
+      answers.push(await ann.sendRequest("POST", "deal/suggestions?seq=1", file, { "idempotency-key": "key-1" }));
+    return answers.every(({ status }) => status >= 500) ? ["every attempt got a status that asks for another"] : [];
+  },
+);
 
 // In the control, the two requests are left out.
-testOpenBug("features-10: a legal hold keeps existing threads as they are", async ({ createCaller, isControl }) => {
+testFixedBug("features-10: a legal hold keeps existing threads as they are", async ({ createCaller, isControl }) => {
   const counsel = createCaller({ sub: "counsel" });
   const ann = createCaller({ sub: "ann", side: "Buyer", role: "commenter" });
   await counsel.requireSuccess("PUT", "deal", { text: "Pay 100 now.\n" });
@@ -162,7 +165,7 @@ testOpenBug("features-10: a legal hold keeps existing threads as they are", asyn
 });
 
 // In the control, the requests have a false If-Match instead.
-testOpenBug("assumptions-7: a write with a false If-None-Match does not apply", async ({ api, isControl }) => {
+testFixedBug("assumptions-7: a write with a false If-None-Match does not apply", async ({ api, isControl }) => {
   await api.requireSuccess("PUT", "deal", { text: "The price is 100 USD." });
   await api.requireSuccess("PUT", "deal/versions/1/name", { name: "Sent to buyer" });
   const generation = (await api.requireResponse("GET", "deal")).headers.get("lattice-generation")!;
