@@ -8,10 +8,14 @@ import dev.lattice.archive.format.Segment;
 import dev.lattice.archive.restore.ArchiveVerifier;
 import dev.lattice.archive.restore.RestorePlan;
 import dev.lattice.archive.write.Archiver;
+import dev.lattice.protocol.LegalHold;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.store.LogRecord;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,6 +259,38 @@ class ArchiveFaultTest {
     }
 
     @Test
+    void laterHoldReplacesALiftAndADeletionThatAForcedRecoveryHasDropped() throws Exception {
+        List<Integer> recordCounts =
+                cluster.shards.stream().map(shard -> shard.records.size()).toList();
+        long beforeLiftMillis = cluster.millis();
+        appendHold("a", 1, true);
+        appendHold("a", 2, false);
+        long afterLiftMillis = cluster.millis();
+        cluster.appendRecord(new LogRecord.Deletion("b"));
+        fixture.runRounds(archiver, 1);
+        for (int index = 0; index < recordCounts.size(); index++) {
+            FakeCluster.Shard shard = cluster.shards.get(index);
+            shard.records.subList(recordCounts.get(index), shard.records.size()).clear();
+            shard.payloads
+                    .subList(recordCounts.get(index), shard.payloads.size())
+                    .clear();
+            cluster.forceRecovery(shard);
+        }
+        List.of("a", "b").forEach(documentId -> appendHold(documentId, 1, true));
+        fixture.runRounds(archiver, 2);
+
+        for (long targetMillis : List.of(beforeLiftMillis, afterLiftMillis)) {
+            Map<String, Boolean> holdsById = new HashMap<>();
+            fixture.restoreTexts(
+                    targetMillis,
+                    false,
+                    document -> holdsById.put(
+                            document.getDocumentId(), document.readHead().hold().isActive()));
+            assertThat(holdsById).containsEntry("a", true).containsEntry("b", true);
+        }
+    }
+
+    @Test
     void verificationIgnoresObjectsThatExpireMeanwhile() throws Exception {
         cluster.typeText("a", "1");
         fixture.runRounds(archiver, BASE_ROUND_COUNT);
@@ -264,6 +300,13 @@ class ArchiveFaultTest {
 
         assertThat(ArchiveVerifier.verifySource(catalog, fixture.tasks).problems())
                 .isEmpty();
+    }
+
+    private void appendHold(String documentId, long revision, boolean isActive) {
+        cluster.appendRecord(new LogRecord.Hold(
+                documentId,
+                new LegalHold(revision, isActive, "counsel", cluster.millis()),
+                new RequestKey(0, cluster.millis())));
     }
 
     private void runBoth(Archiver standby, int roundCount) throws InterruptedException {

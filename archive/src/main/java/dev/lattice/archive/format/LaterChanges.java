@@ -92,7 +92,13 @@ public final class LaterChanges {
         }
         LegalHold hold = holdsById.get(documentId);
         if (hold != null && document.readHead().exists()) {
-            applyRecord(document, new LogRecord.Hold(documentId, hold, null));
+            LegalHold current = document.readHead().hold();
+            // A forced recovery reuses the revisions of the changes that it has dropped.
+            long revision = hold.timeMillis() > current.timeMillis()
+                    ? Math.max(hold.revision(), current.revision())
+                    : hold.revision();
+            var latest = new LegalHold(revision, hold.isActive(), hold.user(), hold.timeMillis());
+            applyRecord(document, new LogRecord.Hold(documentId, latest, null));
         } else if (hold != null && hold.isActive()) {
             return Optional.of("Document %s did not exist yet, but is under a legal hold by %s since %s"
                     .formatted(documentId, hold.user(), Instant.ofEpochMilli(hold.timeMillis())));
