@@ -98,7 +98,7 @@ class ArchiveFaultTest {
         long targetMillis = cluster.millis();
         Catalog.Base newest = fixture.readCatalog()
                 .groupBasesByShard()
-                .get(cluster.shards.indexOf(cluster.getShard("a")))
+                .getOrDefault(cluster.shards.indexOf(cluster.getShard("a")), List.of())
                 .get(0);
         fixture.store.objects().put(findKey(newest.copy().files().get(0).key()), new byte[] {1});
 
