@@ -345,7 +345,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: resolveConflict
-      summary: Dismisses a conflict permanently. The text does not change.
+      summary: Dismisses a conflict permanently. The text does not change. A frozen document answers 403.
       x-required-role: editor
       parameters:
         - name: seq

@@ -136,6 +136,7 @@ class BackendClusterTest {
                 .isEqualTo("Secret\n");
         cluster.sendRequestAs(token, "PUT", "held:1/versions/1/name", "{\"name\":\"Secret draft\"}");
         cluster.sendRequestAs(token, "POST", "held:1/revocations", "{\"user\":\"eve\"}");
+        cluster.sendRequestAs(token, "PUT", "held:1/hold", " ".repeat(5_000));
         new TestEditor(cluster.getCluster().getGatewayUrls(), cluster.createEditorToken("alice"), "held:1").close();
         assertThat(cluster.sendRequestAs(token, "DELETE", "held:1/hold", "").body())
                 .contains("\"held\":false");
@@ -149,6 +150,7 @@ class BackendClusterTest {
                 "GET /v1/documents/{id}/export backend ok {\"format\":\"text\"}",
                 "PUT /v1/documents/{id}/versions/{seq}/name backend ok {\"seq\":\"1\"}",
                 "POST /v1/documents/{id}/revocations backend ok {\"revokedUser\":\"eve\"}",
+                "PUT /v1/documents/{id}/hold backend request_too_large {}",
                 "open alice ok {}",
                 "DELETE /v1/documents/{id}/hold backend ok {}",
                 "DELETE /v1/documents/{id} backend ok {}");

@@ -11,16 +11,20 @@ import ch.qos.logback.core.read.ListAppender;
 import dev.lattice.gateway.auth.AuditLog;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.http.ApiResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 /** Every open and every request with a valid token has one audit record, whose outcome is true or declared unknown. */
@@ -80,6 +84,25 @@ class AuditRecordTest {
                 .isEqualTo(503);
 
         assertThat(takeOutcomes()).containsExactly("outcome_unknown");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"DELETE /v1/documents/{id}", "POST /v1/documents/{id}/freeze", "DELETE /v1/documents/{id}/hold"})
+    void savedWriteWhoseCallerHasLeftIsRecordedAsSuccess(String route) throws IOException {
+        ScriptedGateway gateway = fixture.gateway;
+        gateway.cluster
+                .getSequencers()
+                .forEach(host -> gateway.cluster
+                        .getNetwork()
+                        .delayRoute(host.getName(), gateway.process.getHost(), Duration.ofMillis(250)));
+        CompletableFuture<ApiResponse> response = fixture.startRequest(ADMIN, fixture.createRequest(route));
+        gateway.runFor(Duration.ofMillis(50));
+
+        Objects.requireNonNull(gateway.lastJob).cancel();
+        gateway.waitForResponse(response);
+
+        assertThat(takeOutcomes()).containsExactly("ok");
     }
 
     @Test

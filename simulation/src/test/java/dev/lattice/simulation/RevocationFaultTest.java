@@ -6,11 +6,7 @@ import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.Schema;
-import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
-import dev.lattice.protocol.client.GatewayChoice;
-import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
@@ -58,19 +54,7 @@ class RevocationFaultTest {
 
     @Test
     void ownerRefusesStreamEditThatGatewayForwardedBeforeItReadRevocation() {
-        ScriptedGateway.Connection connection = gateway.openStream(new ClientMessage.Open(
-                1,
-                gateway.issueToken(ADMIN),
-                "tab",
-                0,
-                0,
-                new byte[0],
-                false,
-                FeatureLevel.HIGHEST,
-                Schema.VERSION,
-                PartialDownload.NONE,
-                0,
-                GatewayChoice.UNSTATED));
+        ScriptedGateway.Connection connection = fixture.openStream(ADMIN);
         assertThat(connection.messages).hasAtLeastOneElementOfType(ServerMessage.Opened.class);
         List<String> state = fixture.readState();
         revokeDuringCut();
@@ -84,6 +68,22 @@ class RevocationFaultTest {
 
         assertThat(connection.messages).hasAtLeastOneElementOfType(ServerMessage.Failure.class);
         assertThat(fixture.readState()).isEqualTo(state);
+    }
+
+    @Test
+    void revokedTokenGetsNoSnapshotWhileOnlyLiveLinksAreStalled() {
+        fixture.openStream(RouteFixture.COLLEAGUE);
+        gateway.runFor(Duration.ofSeconds(3));
+        gateway.liveLinks.forEach(link -> network.setReadingPaused(link, true));
+        revokeThroughOtherGateway();
+
+        ScriptedGateway.Connection connection = fixture.openStream(ADMIN);
+
+        assertThat(connection.messages)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        ServerMessage.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo("token_revoked"));
     }
 
     @ParameterizedTest
@@ -149,6 +149,10 @@ class RevocationFaultTest {
     /** Revokes {@link #ADMIN} through another gateway, while the scripted one is cut off from the sequencers. */
     private void revokeDuringCut() {
         cluster.getSequencers().forEach(host -> network.partitionHosts(gateway.process.getHost(), host.getName()));
+        revokeThroughOtherGateway();
+    }
+
+    private void revokeThroughOtherGateway() {
         var answer = new CompletableFuture<DocumentResponse>();
         var revocation = new Revocation(ADMIN.user(), "*", gateway.getWallClockMillis());
         cluster.getGateways()

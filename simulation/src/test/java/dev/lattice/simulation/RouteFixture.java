@@ -10,6 +10,11 @@ import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.PartialDownload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -134,6 +139,22 @@ final class RouteFixture {
         ApiResponse response = gateway.sendRequest(grant, method, target, body);
         assertThat(getOutcome(response)).as(method + " " + target).isEqualTo("ok");
         return response;
+    }
+
+    ScriptedGateway.Connection openStream(Grant grant) {
+        return gateway.openStream(new ClientMessage.Open(
+                1,
+                gateway.issueToken(grant),
+                "tab",
+                0,
+                0,
+                new byte[0],
+                false,
+                FeatureLevel.HIGHEST,
+                Schema.VERSION,
+                PartialDownload.NONE,
+                0,
+                GatewayChoice.UNSTATED));
     }
 
     void freezeDocument() {

@@ -21,7 +21,14 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.ClusterIdentity;
+import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import dev.lattice.runtime.Network.Service;
 import dev.lattice.runtime.budget.FairQueue;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.simulation.check.CommitCheck;
@@ -38,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway in a simulated cluster, whose HTTP API and streams a test calls with any claims. */
@@ -49,6 +57,11 @@ final class ScriptedGateway {
     private final Simulation simulation;
     final SimulatedCluster cluster;
     final SimulatedProcess process;
+
+    @Nullable
+    Job lastJob;
+
+    final List<Link> liveLinks = new ArrayList<>();
     private final MemoryBudget budget = new MemoryBudget(96 << 20);
     private final Map<String, Grant> grantsByToken = new HashMap<>();
     private final GatewayCore core;
@@ -89,7 +102,7 @@ final class ScriptedGateway {
         core = new GatewayCore(
                 new GatewayEnvironment(
                         process,
-                        cluster.getNetwork().attachProcess(process),
+                        recordLiveLinks(cluster.getNetwork().attachProcess(process), liveLinks),
                         process.createExecutor(),
                         new TaskQueue(process, process.createExecutor(), new FairQueue(2, 1)),
                         new GatewayMetrics(context.getMetrics()),
@@ -143,6 +156,7 @@ final class ScriptedGateway {
                 headers.get("If-None-Match"));
         var response = new CompletableFuture<ApiResponse>();
         var job = budget.startJob(grant.user(), bytes.length);
+        lastJob = job;
         process.execute(() -> api.admitRequest(
                 request,
                 admission -> admission.execute(
@@ -183,5 +197,33 @@ final class ScriptedGateway {
         String token = "token-" + grantsByToken.size();
         grantsByToken.put(token, grant);
         return token;
+    }
+
+    private static Network recordLiveLinks(Network network, List<Link> liveLinks) {
+        return new Network() {
+            @Override
+            public Link connect(String address, Service service, LinkListener listener) {
+                Link link = network.connect(address, service, listener);
+                if (service == Service.LIVE) {
+                    liveLinks.add(link);
+                }
+                return link;
+            }
+
+            @Override
+            public void listen(Service service, Function<Link, LinkListener> acceptor) {
+                network.listen(service, acceptor);
+            }
+
+            @Override
+            public ClusterLevel getClusterLevel() {
+                return network.getClusterLevel();
+            }
+
+            @Override
+            public ClusterIdentity getClusterIdentity() {
+                return network.getClusterIdentity();
+            }
+        };
     }
 }

@@ -118,6 +118,11 @@ public final class ApiCall {
         auditRecord.addParameter(name, value);
     }
 
+    /** Writes the audit record of a call whose write is saved, although its answer may yet fail. */
+    void recordSuccess() {
+        auditRecord.recordSuccess();
+    }
+
     VersionAccess getVersions() {
         return versions;
     }

@@ -120,6 +120,10 @@ final class LifecycleRoutes {
         String authorName = call.getAuthorName();
         return call.parseBody(body -> parseFreeze(user, authorName, body))
                 .thenCompose(request -> requestFreeze(call, request))
+                .thenApply(freeze -> {
+                    call.recordSuccess();
+                    return freeze;
+                })
                 .thenCompose(freeze -> describeFreeze(call, freeze).exceptionally(failure -> {
                     // A 4xx would promise that nothing changed.
                     throw new RefusalException(

@@ -35,6 +35,9 @@ public final class RequestClient {
     /** Applies while a responsive owner holds the request. */
     private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** How long a transmitted write outlasts its cancellation, so that its audit record has the owner's answer. */
+    private static final int OUTCOME_TIMEOUT_TICKS = 5;
+
     private static final class Call {
         final Job job;
         final String documentId;
@@ -57,6 +60,7 @@ public final class RequestClient {
         RequestLink link;
 
         long requestId;
+        int cancelledTickCount;
         /** An earlier transmission may have taken effect. */
         boolean outcomeUnknown;
 
@@ -114,7 +118,8 @@ public final class RequestClient {
     /**
      * Calls {@code callback} exactly once, never before returning, and never with {@code NOT_OWNER}.
      *
-     * @param job grows to hold the answer. Its cancellation fails the call within a tick, and stops the owner's work
+     * @param job grows to hold the answer. Its cancellation fails the call within a tick, or a keyed one within
+     *     {@link #OUTCOME_TIMEOUT_TICKS}, and stops the owner's work
      * @param isNeeded whether to repeat the request after an {@code OVERLOADED} answer
      */
     public void send(
@@ -248,6 +253,12 @@ public final class RequestClient {
         }
     }
 
+    /** Call once per tick. */
+    private static boolean isAbandoned(Call call) {
+        boolean awaitsOutcome = call.link != null && call.request instanceof DocumentRequest.Keyed;
+        return call.job.isCancelled() && (!awaitsOutcome || ++call.cancelledTickCount > OUTCOME_TIMEOUT_TICKS);
+    }
+
     private void completeAsUnavailable(Call call) {
         complete(
                 call,
@@ -367,7 +378,7 @@ public final class RequestClient {
             for (Call call : List.copyOf(calls)) {
                 long ageNanos = nowNanos - call.startNanos;
                 RequestLink link = call.link;
-                if (call.job.isCancelled() || (call.fixedSequencer != null && !call.fixedSequencer.isResponsive())) {
+                if (isAbandoned(call) || (call.fixedSequencer != null && !call.fixedSequencer.isResponsive())) {
                     completeAsUnavailable(call);
                 } else if (link != null && link.owner.isResponsive()) {
                     link.owner.markNeeded();

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.protocol.ErrorCode;
@@ -138,6 +139,13 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
             return;
         }
         Job loadJob = job;
+        // The answer can overtake a revocation on the live link.
+        long issuedAtMillis = waiters.keySet().stream()
+                .filter(session -> session.getUser().equals(user))
+                .mapToLong(session -> session.getGrant().issuedAtMillis())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        loadJob.setTokenIssuedAtMillis(issuedAtMillis);
         context.metrics().snapshotLoads.increment();
         // The current version is cheaper to read than a past one, and serves every waiter for a new snapshot.
         long maxSeq =
@@ -156,7 +164,10 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
                         response -> {
                             boolean isCancelled = loadJob.isCancelled();
                             loadJob.close();
-                            if (isPrefetch && isOutdated(response)) {
+                            if (response instanceof DocumentResponse.Failure failure
+                                    && failure.code() == ErrorCode.TOKEN_REVOKED) {
+                                failRevokedWaiters(user, issuedAtMillis);
+                            } else if (isPrefetch && isOutdated(response)) {
                                 waiters.values().removeIf(waiter -> waiter.minSeq() == 0);
                             } else if (!isCancelled) {
                                 handleResponse(user, minSeq, response);
@@ -168,6 +179,13 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
     @Override
     protected void handleTimer(long nowNanos) {
         evictSnapshot();
+    }
+
+    private void failRevokedWaiters(String user, long issuedAtMillis) {
+        List.copyOf(waiters.keySet()).stream()
+                .filter(session ->
+                        session.getUser().equals(user) && session.getGrant().issuedAtMillis() <= issuedAtMillis)
+                .forEach(session -> session.fail(RevocationList.createRefusal()));
     }
 
     /** Returns whether the document may have been created or replaced between a prefetch and the subscription. */

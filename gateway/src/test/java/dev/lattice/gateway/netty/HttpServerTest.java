@@ -72,6 +72,22 @@ class HttpServerTest {
     }
 
     @Test
+    void answersHeadAndNotModifiedWithoutBody() throws Exception {
+        String request = "%s " + DOCUMENT_PATH + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + ADMIN
+                + "\r\n%sConnection: close\r\n\r\n";
+        int bodyLength = send("GET", DOCUMENT_PATH, ADMIN, "").body().length();
+
+        assertThat(exchangeRaw(request.formatted("HEAD", "")))
+                .startsWith("HTTP/1.1 200")
+                .contains("content-length: " + bodyLength)
+                .endsWith("\r\n\r\n");
+        assertThat(exchangeRaw(request.formatted("GET", "If-None-Match: *\r\n")))
+                .startsWith("HTTP/1.1 304")
+                .doesNotContainIgnoringCase("content-length")
+                .endsWith("\r\n\r\n");
+    }
+
+    @Test
     void refusesEditWithClientIdOfRestore() throws Exception {
         assertProblem(
                 send("POST", EDITS_PATH, EDITOR, createEdit("restore:1:2", "{'ops':[{'insert':'x'}]}")),

@@ -75,13 +75,18 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     private void addMark(Conflict conflict) {
         if (document.isFreezeAppended()) {
-            document.awaitCommit(
-                    () -> respond.accept(
-                            Failures.createPermanent(ErrorCode.FORBIDDEN, "A frozen document takes no marks")),
-                    respond::accept);
+            refuseAfterFreeze();
         } else {
             commitEdit(new MarkEdit.Addition(respond.job().getUser(), conflict));
         }
+    }
+
+    /** The SDK would repeat a request that got {@code DOCUMENT_FROZEN}. */
+    private void refuseAfterFreeze() {
+        document.awaitCommit(
+                () -> respond.accept(Failures.createPermanent(
+                        ErrorCode.FORBIDDEN, "A frozen document takes no marks or dismissals")),
+                respond::accept);
     }
 
     /** {@code marksSeq} is 0 if the request names no version. */
@@ -89,11 +94,7 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         if (marksSeq > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(marksSeq, document.getCommittedSeq()));
         } else if (document.isFreezeAppended()) {
-            document.awaitCommit(
-                    () -> respond.accept(Failures.createPermanent(
-                            ErrorCode.DOCUMENT_FROZEN,
-                            "Document " + document.getDocumentId() + " is frozen, and so are its conflicts")),
-                    respond::accept);
+            refuseAfterFreeze();
         } else {
             commitEdit(new MarkEdit.Dismissal(conflictId, marksSeq == 0 ? document.getCommittedSeq() : marksSeq));
         }
