@@ -4,6 +4,6 @@
 
 **Cause, by reading.** The later edit transforms to nothing. [undo-reverts-shared-deletion](undo-reverts-shared-deletion.md) records shared deletions of words only.
 
-**Fixed for joins** by declarations: the undo's newline has a source, which the other user's edit declares that it deleted. **Fixed for formats:** an edit that gives an attribute another value than a concurrent format on its screen is marked. An equal format that is logged only after the undo still loses to it, like any later value.
+**Fixed for joins** by declarations: the undo's newline has a source, which the other user's edit declares that it deleted. **Fixed for formats:** an edit that gives an attribute another value than a concurrent format on its screen is marked. One that is logged only after the undo is [marked too](rejection-erases-saved-format.md).
 
 **Test.** "A join that another user has made too", and "the undo of a format that another user has set too", in `web/client/test/cluster/simulated/undo.test.ts`.

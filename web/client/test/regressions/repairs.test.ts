@@ -9,10 +9,10 @@ import {
   SEEN_DELAY_MILLIS,
   waitUntilSeen,
 } from "./support/live-copies.js";
-import { testOpenBug } from "./support/scenario.js";
+import { testFixedBug } from "./support/scenario.js";
 
 // In the control, Ann types the missing clause instead of undoing her deletion.
-testOpenBug("sdk-2: a repair loses no other user's change of a copy", async ({ api, createCaller, isControl }) => {
+testFixedBug("sdk-2: a repair loses no other user's change of a copy", async ({ api, createCaller, isControl }) => {
   const [FIRST_CLAUSE, SECOND_CLAUSE] = ["The Seller is not liable.\n", "The Buyer pays 100.\n"];
   const hasAttribute = (runs: Run[], prefix: string) =>
     runs.some(({ attributes = {} }) => Object.keys(attributes).some((key) => key.startsWith(prefix)));
@@ -72,7 +72,7 @@ testOpenBug("sdk-2: a repair loses no other user's change of a copy", async ({ a
 });
 
 // In the control, there is no restore.
-testOpenBug("sdk-3: a repair loses no offline change of restored text", async ({ api, createCaller, isControl }) => {
+testFixedBug("sdk-3: a repair loses no offline change of restored text", async ({ api, createCaller, isControl }) => {
   const CLAUSES = "The Seller is not liable.\nThe Buyer pays 100.\n";
 
   interface OfflineChange {
@@ -109,7 +109,7 @@ testOpenBug("sdk-3: a repair loses no offline change of restored text", async ({
 });
 
 // In the control, the paste has no source.
-testOpenBug("sdk-4: a suggested move causes no repair", async ({ api, createCaller, isControl }) => {
+testFixedBug("sdk-4: a suggested move causes no repair", async ({ api, createCaller, isControl }) => {
   const SENTENCE = "The Seller is not liable.";
   const ORIGINAL_TEXT = `The Buyer pays 100. ${SENTENCE}\nSigned.\n`;
 
@@ -131,7 +131,7 @@ testOpenBug("sdk-4: a suggested move causes no repair", async ({ api, createCall
 });
 
 // In the control, Bob's paste declares no source, so there is no repair.
-testOpenBug(
+testFixedBug(
   "sdk-10: an undo and a redo do not remove another user's paste",
   async ({ api, createCaller, isControl }) => {
     const [FIRST_CLAUSE, SECOND_CLAUSE] = ["The Seller is not liable.\n", "The Buyer pays 100.\n"];
@@ -161,7 +161,7 @@ testOpenBug(
 );
 
 // In the control, the suggester does not repeat the deletion.
-testOpenBug(
+testFixedBug(
   "access-3: a suggestion does not take the place of an editor's restored text",
   async ({ createCaller, isControl }) => {
     const TEXT = "The Seller is not liable for delays.\n";
@@ -194,5 +194,35 @@ testOpenBug(
       : [
           `without any suggestion the text is ${JSON.stringify(text)}, although the editor's last edit restored "not"; freeze status=${freeze.status}`,
         ];
+  },
+);
+
+// In the control, nobody restores the first version.
+testFixedBug(
+  "a thread on the copy that a repair deletes moves to the other",
+  async ({ api, createCaller, isControl }) => {
+    const [documentId, CLAUSE] = ["contract", "The Seller is not liable.\n"];
+    const TEXT = `Terms.\n${CLAUSE}Signed.\n`;
+    await api.requireSuccess("PUT", documentId, { text: TEXT });
+    const ann = await createCaller({ sub: "ann", role: "editor" }).openDocument(documentId);
+    await ann.submit(createDelete(ann, CLAUSE));
+    await waitUntilSeen(api, documentId, ann);
+    if (!isControl) await api.requireSuccess("POST", `${documentId}/restore`, { seq: 1, baseSeq: 2 });
+    ann.undo();
+    await waitUntilSeen(api, documentId, ann);
+    // The version before the repair has both copies, and each gets a thread.
+    const [seq, start] = isControl ? [3, TEXT.indexOf("not")] : [4, TEXT.indexOf("not") + CLAUSE.length];
+    for (const index of [start, TEXT.indexOf("not")])
+      await api.requireSuccess("POST", `${documentId}/comments`, {
+        seq,
+        start: index,
+        end: index + 3,
+        text: "Why not?",
+      });
+    await ann.comments.loadThreads();
+    const texts = [ann.getText(), ...ann.comments.getThreads().map(({ start, end }) => ann.getText(start, end))];
+    return texts.join() === [TEXT, "not", "not"].join()
+      ? []
+      : [`The text and the threads are ${JSON.stringify(texts)}`];
   },
 );

@@ -9,10 +9,10 @@ import {
   SEEN_DELAY_MILLIS,
   waitUntilSeen,
 } from "./support/live-copies.js";
-import { testFixedBug, testOpenBug } from "./support/scenario.js";
+import { testFixedBug } from "./support/scenario.js";
 
 // In the control, the suggested format is bold.
-testOpenBug(
+testFixedBug(
   "sdk-12: a rejection keeps another user's equal, direct format",
   async ({ api, createCaller, isControl }) => {
     const orders = {
@@ -47,7 +47,7 @@ testOpenBug(
 );
 
 // In the control, the second suggestion is for italics.
-testOpenBug("features-14: a rejection keeps another user's saved format", async ({ createCaller, isControl }) => {
+testFixedBug("features-14: a rejection keeps another user's saved format", async ({ createCaller, isControl }) => {
   const TEXT = "The Seller is not liable for defects.\n";
   const createFormatOps = (attributes: Attributes) => [{ retain: TEXT.indexOf("not") }, { retain: 3, attributes }];
   const STRIKE = createFormatOps({ strike: true });
@@ -241,7 +241,7 @@ testFixedBug(
 );
 
 // In the control, the suggestion is outside the conflict.
-testOpenBug(
+testFixedBug(
   "access-2: a conflict outlasts a suggested insertion that is rejected or withdrawn",
   async ({ createCaller, isControl }) => {
     const TEXT = "Payment is due within 30 days of delivery.\n";
@@ -286,7 +286,7 @@ testOpenBug(
 );
 
 // In the control, the SDK rejects the word.
-testOpenBug("features-13: rejecting all suggestions leaves no conflict", async ({ createCaller, isControl }) => {
+testFixedBug("features-13: rejecting all suggestions leaves no conflict", async ({ createCaller, isControl }) => {
   const TEXT = "The Seller is not liable for defects.\n";
   const ann = createCaller({ sub: "ann" });
   await ann.requireSuccess("PUT", "deal", { text: TEXT });

@@ -283,7 +283,7 @@ it("marks the undo of an offline cut, whose paste another tab has concurrently d
   await scenario.expectMark("fully");
 });
 
-it("marks a merged word in a paste from another tab, after a repair has deleted its original", async () => {
+it("marks a merged word in a paste from another tab, and keeps the original that its user has seen", async () => {
   const scenario = await Scenario.open("Pay the fee now\nEnd\n");
   await scenario.mergeOffline("[|un]fee", "fee[|s]");
   await scenario.runSteps(["alice disconnect", "alice cut [Pay the unfees now\n]"], "bob [Pay|]");
@@ -291,8 +291,9 @@ it("marks a merged word in a paste from another tab, after a repair has deleted 
   const { content, source } = scenario.getTab("alice").clipboard!;
   void otherTab.submit(content, { undo: "step", source });
   await scenario.settle();
-  expect(scenario.carol.getText()).toBe("Pay the unfees now\nEnd\n");
-  await scenario.expectMark("unfees");
+  expect(scenario.carol.getText()).toBe("Pay the unfees now\n the unfees now\nEnd\n");
+  await scenario.expectMark("Pay the unfees");
+  expect((await scenario.readOutcome()).marks.join().match(/unfees/g)).toHaveLength(2);
 });
 
 it("marks no HTTP edit that names no conflict and is only near one", async () => {

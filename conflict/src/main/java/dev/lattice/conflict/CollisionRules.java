@@ -12,11 +12,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Decides what one hunk disputes: the changes that its collisions lose, the text that nobody wrote, and the passage around both. */
 final class CollisionRules {
@@ -36,8 +34,10 @@ final class CollisionRules {
     private final Window window;
     private final Disputes disputes;
     private final SuggestionRules suggestions;
+    private final FormatRules formats;
 
-    CollisionRules(Window window, Disputes disputes, SuggestionRules suggestions) {
+    CollisionRules(Window window, Disputes disputes, SuggestionRules suggestions, FormatRules formats) {
+        this.formats = formats;
         this.window = window;
         this.disputes = disputes;
         this.suggestions = suggestions;
@@ -53,13 +53,15 @@ final class CollisionRules {
         List<Party> allParties = List.of(hunk.toParty());
         List<Collision> adjacentRivals = new ArrayList<>();
         boolean losesOwnText = hunk.hasLostNeighbor;
-        for (Collision collision : hunk.getEdit().isRepair() ? List.<Collision>of() : found.collisions()) {
+        for (Collision collision : found.collisions()) {
             Hunk rival = collision.rival();
+            if (rival.getEdit().seq <= hunk.action.seenSeq()) {
+                // Only a repair has such rivals, for what they have written.
+                continue;
+            }
             List<Party> parties = List.of(allParties.get(0), rival.toParty());
             window.work.addUnits(10);
-            if (revertsFormat(hunk, rival)) {
-                disputes.addDispute(collision.shared(), LOST_CHANGE, false, parties);
-            }
+            disputes.addDispute(formats.selectEndangered(hunk, rival, collision.shared()), LOST_CHANGE, false, parties);
             if (!hunk.formatted.isEmpty() || !rival.formatted.isEmpty()) {
                 boolean isFormat = !hunk.formatted.isEmpty();
                 disputes.addDispute(
@@ -90,7 +92,8 @@ final class CollisionRules {
         boolean isHead = hunk.getEdit().seq == window.getHeadSeq();
         boolean endsFaults = isHead && isScreenKnown && !UndeclaredMoves.mayBePaste(hunk);
         boolean hasFault = hunk.screenChange != null
-                && new WrittenText(window, disputes, hunk, found).checkFragments(allParties, endsFaults);
+                && new WrittenText(window, disputes, hunk, found)
+                        .checkFragments(allParties, endsFaults, () -> suggestions.selectUndecided(hunk));
         if (isHead && hunk.getEdit().isTyping && continuesDisputedKey(hunk)) {
             disputes.addDispute(hunk.inserted, NO_FAULT, false, allParties);
         }
@@ -206,10 +209,14 @@ final class CollisionRules {
     private void disputeFormat(Hunk format, Hunk other, IdList shared, boolean marksLines, List<Party> parties) {
         IdList removed = shared.intersect(other.removed);
         disputes.addDispute(removed, LOST_CHANGE, false, parties);
-        if (mayBeMove(other) && other.inserted.isEmpty()) {
+        boolean isRejected = SuggestionRules.isSuggestion(format.format) && suggestions.changesOnlyInsertions(other);
+        if (mayBeMove(other) && other.inserted.isEmpty() && !isRejected) {
             disputeSuccessors(removed, parties);
         }
-        disputeLostDecision(other, suggestions.selectLostText(format, other, shared), parties);
+        // A repair has deleted another user's copy of the text that it names as formatted.
+        boolean deletesKeptCopy = format.getEdit().isRepair() && other.inserted.isEmpty();
+        disputeLostDecision(
+                other, deletesKeptCopy ? removed : suggestions.selectLostText(format, other, shared), parties);
         if (SuggestionRules.isSuggestion(format.format)) {
             return;
         }
@@ -235,20 +242,6 @@ final class CollisionRules {
             IdList anchor = suggestions.findAnchor(listSuccessors(lost).getFirstId());
             disputeText(deletion, anchor, deletion.neighbors, LOST_CHANGE, parties);
         }
-    }
-
-    /** Returns whether {@code hunk} overrides a format on its screen that its author has not seen, as the undo of an equal format does. */
-    private static boolean revertsFormat(Hunk hunk, Hunk rival) {
-        if (hunk.format.isEmpty() || rival.format.isEmpty() || rival.getEdit().seq > hunk.action.screenSeq()) {
-            return false;
-        }
-        if (SuggestionRules.isSuggestion(hunk.format) && SuggestionRules.isSuggestion(rival.format)) {
-            return false;
-        }
-        Map<String, @Nullable Object> rivalValues = rival.format.toMap();
-        return hunk.format.toMap().entrySet().stream()
-                .anyMatch(entry -> rivalValues.containsKey(entry.getKey())
-                        && !Objects.equals(entry.getValue(), rivalValues.get(entry.getKey())));
     }
 
     /** Returns whether {@code hunk} follows a key of its client whose dispute its author has not seen. */

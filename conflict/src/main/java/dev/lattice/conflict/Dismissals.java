@@ -21,8 +21,10 @@ final class Dismissals {
 
     private final Window window;
     private final Disputes disputes;
+    private final SuggestionRules suggestions;
 
-    Dismissals(Window window, Disputes disputes) {
+    Dismissals(Window window, Disputes disputes, SuggestionRules suggestions) {
+        this.suggestions = suggestions;
         this.window = window;
         this.disputes = disputes;
     }
@@ -154,9 +156,10 @@ final class Dismissals {
         Action action = declared.action();
         for (Hunk hunk : declared.hunks()) {
             // Otherwise the spaces in and around a retyped passage would keep its mark.
-            IdList separators = hunk.removed.isEmpty() || action.edit().isRepair()
-                    ? IdList.EMPTY
-                    : window.selectPresent(hunk.separators);
+            IdList separators =
+                    hunk.removed.isEmpty() || action.edit().isRepair() || suggestions.changesOnlyInsertions(hunk)
+                            ? IdList.EMPTY
+                            : window.selectPresent(hunk.separators);
             disputes.runs.visitRuns(separators, (startId, endId, dispute) -> {
                 IdList ids = IdList.fromRun(startId, (int) (endId - startId));
                 if (dispute != null

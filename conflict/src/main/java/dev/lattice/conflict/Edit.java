@@ -3,8 +3,12 @@ package dev.lattice.conflict;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.SuggestionMark;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.RestoreClientId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ final class Edit {
     final String insertedText;
     final boolean insertsNewline;
     final boolean isOffline;
+
+    /** Whether it inserts text, all of it as a suggestion, and is neither an undo nor a restore. */
+    final boolean isSuggestion;
 
     /** The last earlier entry of another client, or the window's base. */
     final long foreignSeq;
@@ -100,6 +107,12 @@ final class Edit {
     /** The oldest version that its sources name. */
     long sourceSeq = Long.MAX_VALUE;
 
+    /** The suggested values that it has taken out of effect by a rejection. */
+    Set<FormatRules.Format> revertedFormats = Set.of();
+
+    /** The marks that it removes from text without them. */
+    Set<String> absentMarkKeys = Set.of();
+
     /** The latest declared form. */
     @Nullable
     Action action;
@@ -118,8 +131,21 @@ final class Edit {
         insertedText = delta.getInsertedText();
         insertsNewline = insertedText.indexOf('\n') >= 0;
         isOffline = logged.declaration() != null && logged.declaration().isOffline();
+        isSuggestion = insertsOnlySuggestions(delta)
+                && !(logged.declaration() != null && logged.declaration().isUndo())
+                && !RestoreClientId.isRestore(client.clientId());
         this.client = client;
         this.foreignSeq = foreignSeq;
+    }
+
+    private static boolean insertsOnlySuggestions(Delta delta) {
+        for (int index = 0; index < delta.getComponentCount(); index++) {
+            Component component = delta.getComponent(index);
+            if (component.isInsert() && !component.attributes().hasValue(SuggestionMark.INSERTION_KEY)) {
+                return false;
+            }
+        }
+        return delta.getInsertedLength() > 0;
     }
 
     /** Returns the hunks of {@link #action}. */
@@ -175,6 +201,6 @@ final class Edit {
     }
 
     boolean isRepair() {
-        return client.clientId().startsWith(ConflictDetector.REPAIR_CLIENT_PREFIX) && insertedText.isEmpty();
+        return insertedText.isEmpty() && Limits.isRepairClientId(client.clientId());
     }
 }

@@ -48,6 +48,7 @@ final class EditChecker {
 
     private final Touches touches;
     private final SuggestionRules suggestions;
+    private final FormatRules formats;
     private final CollisionRules rules;
     private final Dismissals dismissals;
     private final IdLinks links;
@@ -65,8 +66,9 @@ final class EditChecker {
         moves = new UndeclaredMoves(window, disputes);
         touches = new Touches(window);
         suggestions = new SuggestionRules(window);
-        rules = new CollisionRules(window, disputes, suggestions);
-        dismissals = new Dismissals(window, disputes);
+        formats = new FormatRules(window);
+        rules = new CollisionRules(window, disputes, suggestions, formats);
+        dismissals = new Dismissals(window, disputes, suggestions);
         links = new IdLinks(window, disputes, touches);
         chosenText = new ChosenText(window, disputes, links);
         distantEdits = new DistantEdits(window, touches);
@@ -112,7 +114,13 @@ final class EditChecker {
         if (mode == Mode.CHECK) {
             suggestions.readFormatChanges(edit);
         }
+        repairs.recordChanges(edit);
+        formats.readMarkChanges(edit);
         window.finishEdit(edit);
+        if (mode == Mode.CHECK && !formats.getRevocablyAccepted().isEmpty()) {
+            disputes.addDispute(
+                    formats.getRevocablyAccepted(), LOST_CHANGE, false, List.of(Party.fromUser(edit.client.user())));
+        }
         long pendingScreenSeq = missingScreens.findRequiredSeq(logged, declaration.screenSeq());
         missingScreens.addEdit(edit, declaration.screenSeq());
         links.addEdit(edit, identities.unloggedSources);
@@ -141,6 +149,9 @@ final class EditChecker {
         if (mode == Mode.CHECK && pendingScreenSeq < window.baseSeq) {
             // That screen is beyond the replay limit, so this one may be inexact.
             action = new DeclaredAction(action.action(), action.screen(), action.hunks(), action.hasScreen(), false);
+        }
+        if (edit.isRepair()) {
+            addStandIn(action);
         }
         derivedCopies.forEach(disputes::inheritDisputes);
         List<Repetition> duplicates = selectDuplicates(identities.repetitions, action, mode);
@@ -255,6 +266,16 @@ final class EditChecker {
                         declaration.firstReadableSeq(),
                         declaration.hasReadNamedVersions(),
                         references);
+    }
+
+    /** Lets the text that {@code repair} keeps stand in for what it deletes, also in a replay, which finds no duplicates. */
+    private void addStandIn(DeclaredAction repair) {
+        IdList redundant = repair.action().removed();
+        for (Hunk hunk : repair.hunks()) {
+            if (hunk.formatted.getLength() == redundant.getLength()) {
+                disputes.addStandIn(redundant, hunk.formatted);
+            }
+        }
     }
 
     /** Returns the repetitions that their author did not intend. A copy inherits the disputes of its original. */

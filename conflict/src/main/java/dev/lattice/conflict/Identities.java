@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Gives IDs to the text that one edit inserts. A character is new, unless its source is absent and equal to it. */
+/** Gives IDs to the text that one edit inserts. A character is new, unless its source is absent and equal to it. A suggestion only copies its source. */
 final class Identities {
     /** The inserted run from {@code copyStartId} repeats {@code [startId, endId)}. */
     record Repetition(long startId, long endId, long copyStartId, boolean isCopy) {
@@ -86,7 +86,7 @@ final class Identities {
                     && !window.getEdit(removal.seq()).client.user().equals(edit.client.user());
             boolean isEqual = !isHidden
                     && edit.insertedText.startsWith(window.readText(IdList.fromRun(startId, length), 0), offset);
-            if (isEqual && removal != null && isAbsent) {
+            if (isEqual && removal != null && isAbsent && !edit.isSuggestion) {
                 inserted.addRun(startId, endId);
                 unchecked.addRun(startId, removal.seq() <= forgottenSeq ? endId : startId);
                 if (window.getEdit(removal.seq()).conflictId != Edit.NO_CHOICE) {
@@ -97,7 +97,8 @@ final class Identities {
                 return removal.withReturn(edit);
             }
             if (isEqual || isHidden) {
-                repetitions.add(new Repetition(startId, endId, Window.createId(edit.seq, offset), isCopy || isHidden));
+                repetitions.add(new Repetition(
+                        startId, endId, Window.createId(edit.seq, offset), isCopy || isHidden || edit.isSuggestion));
             }
             addNewIds(offset + length);
             return removal;

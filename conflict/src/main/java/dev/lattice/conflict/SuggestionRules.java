@@ -159,15 +159,25 @@ final class SuggestionRules {
                 || !found.unseenDeletions().stream().allMatch(this::changesOnlyInsertions)) {
             return IdList.EMPTY;
         }
-        var unaffected = new IdList.Builder();
+        // Another client may have deleted all that the hunk deletes, which leaves it no logged change.
+        return hunk.loggedChanges.isEmpty() && !hunk.removed.isEmpty() ? hunk.ends : listStableText(hunk);
+    }
+
+    /** Returns the characters whose faults {@code hunk} of the head entry cannot end, because a rejection would bring them back. */
+    IdList selectUndecided(Hunk hunk) {
+        return changesOnlyInsertions(hunk) ? listStableText(hunk) : IdList.EMPTY;
+    }
+
+    /** Returns the characters near {@code hunk} that are no suggested insertion. */
+    private IdList listStableText(Hunk hunk) {
+        var stable = new IdList.Builder();
         for (Change change : hunk.loggedChanges) {
-            unaffected.addAll(selectHeadIds(
+            stable.addAll(selectHeadIds(
                     Math.max(0, change.resultIndex() - Fragments.LONG_RADIUS),
                     Math.min(window.content.getLength(), change.getResultEndIndex() + Fragments.LONG_RADIUS),
                     attributes -> !isInserted(attributes)));
         }
-        // Another client may have deleted all that the hunk deletes, which leaves it no logged change.
-        return hunk.loggedChanges.isEmpty() && !hunk.removed.isEmpty() ? hunk.ends : unaffected.build();
+        return stable.build();
     }
 
     /** Returns whether {@code declared} deletes suggested insertions, and no other text. */
@@ -176,7 +186,7 @@ final class SuggestionRules {
                 && declared.hunks().stream().allMatch(this::changesOnlyInsertions);
     }
 
-    private boolean changesOnlyInsertions(Hunk hunk) {
+    boolean changesOnlyInsertions(Hunk hunk) {
         if (hunk.removed.isEmpty() && hunk.inserted.isEmpty()) {
             return !hasMarkKey(hunk.format, Kind.INSERTION);
         }
@@ -253,7 +263,7 @@ final class SuggestionRules {
         return attributes.hasValue(SuggestionMark.INSERTION_KEY);
     }
 
-    private static boolean hasMarkKey(Attributes format, Kind kind) {
+    static boolean hasMarkKey(Attributes format, Kind kind) {
         return hasKey(format, (key, isSet) -> SuggestionMark.findKind(key) == kind);
     }
 

@@ -54,8 +54,9 @@ final class WrittenText {
      * Returns whether the hunk has created a fragment that nobody wrote.
      *
      * @param endsFaults false unless its edit is the head, and its screen is known
+     * @param readUndecided returns the characters whose faults it cannot end
      */
-    boolean checkFragments(List<Party> parties, boolean endsFaults) {
+    boolean checkFragments(List<Party> parties, boolean endsFaults, Supplier<IdList> readUndecided) {
         Edit edit = hunk.getEdit();
         List<Fragment> created = listCreatedInLog(null);
         if (!edit.isRepair() && !hunk.hasLostNeighbor) {
@@ -63,6 +64,7 @@ final class WrittenText {
         }
         IdList misread = listMisread();
         boolean hasFault = false;
+        IdList undecided = null;
         for (Fragment fragment : created) {
             boolean isWord = fragment.fault() == Dispute.UNWRITTEN_WORD;
             boolean isMisread = !(hunk.hasReturned() ? fragment.ids() : fragment.marked())
@@ -77,8 +79,12 @@ final class WrittenText {
                 long lastSeq = found.unseenDeletions().isEmpty() || isOwnTriple(fragment)
                         ? Long.MAX_VALUE
                         : hunk.action.seenSeq();
+                IdList rewritten = fragment.marked().subtract(edit.inserted);
+                if (undecided == null && disputes.runs.hasValue(rewritten, dispute -> true)) {
+                    undecided = readUndecided.get();
+                }
                 disputes.removeFault(
-                        fragment.marked().subtract(edit.inserted),
+                        undecided == null ? rewritten : rewritten.subtract(undecided),
                         isWord ? Dispute.UNWRITTEN_WORD : Dispute.UNWRITTEN_TRIPLE | Dispute.LATE_TRIPLE,
                         dispute -> dispute.seq() <= lastSeq);
                 renewFault(fragment, parties);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Set {@code lattice.scheduleCount} and {@code lattice.firstSeed} for a longer search. */
 class ScheduleTest {
@@ -28,6 +29,30 @@ class ScheduleTest {
                         10237, 10015652, 10013644, 10104468, 10136276, 20030268, 20123592, 10084900, 10130061, 20011181,
                         20076361, 20121215, 30036729)
                 .forEach(seed -> runChecked(new Schedule(seed), seed, () -> {}));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The merged word stays unmarked; see journal/id-links.md",
+            withExceptions = AssertionError.class)
+    void marksAKeyBesideADeletionThatIsPartlyRestored() {
+        runChecked(new Schedule(1531009068), 1531009068, () -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The merged word stays unmarked; see journal/id-links.md",
+            withExceptions = AssertionError.class)
+    void marksALineJoinAfterTwoMoves() {
+        runChecked(new Schedule(1532012101), 1532012101, () -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The merged word stays unmarked; see journal/id-links.md",
+            withExceptions = AssertionError.class)
+    void marksAnEditOfTwoChangesBesideADeletion() {
+        runChecked(new Schedule(1532036859), 1532036859, () -> {});
     }
 
     @Test

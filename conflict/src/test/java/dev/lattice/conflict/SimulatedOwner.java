@@ -84,7 +84,7 @@ final class SimulatedOwner {
         appendEntry(submission, delta);
         LoggedEdit logged = log.getEdit(getHeadSeq());
         for (var repair = detector.createRepair(); repair != null; repair = detector.createRepair()) {
-            var declaration = Declaration.createPlain(getHeadSeq(), getHeadSeq(), null);
+            var declaration = repair.declaration();
             String clientId = ConflictDetector.REPAIR_CLIENT_PREFIX + getHeadSeq();
             appendEntry(
                     new Submission(

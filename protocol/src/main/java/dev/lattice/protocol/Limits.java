@@ -47,8 +47,14 @@ public final class Limits {
 
     /** Returns whether only the servers may use {@code clientId}. */
     public static boolean isReservedClientId(String clientId) {
-        return RestoreClientId.isRestore(clientId)
-                || REPAIR_CLIENT_ID.matcher(clientId).matches();
+        return RestoreClientId.isRestore(clientId) || isRepairClientId(clientId);
+    }
+
+    /** Returns whether {@code clientId} is that of an entry with which the owner deletes a second copy. */
+    public static boolean isRepairClientId(String clientId) {
+        // The prefix spares the check of each keystroke a matcher.
+        return clientId.startsWith("repair:")
+                && REPAIR_CLIENT_ID.matcher(clientId).matches();
     }
 
     /** Returns whether {@code text} has 1 to {@code maxLength} units, and neither a control character nor a lone surrogate. */

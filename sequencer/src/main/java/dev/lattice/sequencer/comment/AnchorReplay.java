@@ -5,6 +5,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Provenance;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One pass of the log over anchors. An entry costs its own size, and the anchors that it touches. */
 final class AnchorReplay {
@@ -81,11 +83,20 @@ final class AnchorReplay {
         Delta edit = DeltaCodec.decode(entry.delta());
         var hunks = new Hunks(edit);
         List<Anchor> touchedAnchors = new ArrayList<>(0);
+        KeptCopies keptCopies = findKeptCopies(seq, entry, provenance, hunks);
+        List<Runnable> moves = new ArrayList<>(0);
         tree.applyHunks(hunks, anchor -> {
+            if (keptCopies != null) {
+                int start = anchor.start;
+                int end = anchor.end;
+                moves.add(
+                        () -> tree.updateAnchor(anchor, located -> keptCopies.restoreAnchor(located, seq, start, end)));
+            }
             anchor.applyHunks(seq, entry, hunks);
             indexLosses(anchor, seq);
             touchedAnchors.add(anchor);
         });
+        moves.forEach(Runnable::run);
         if (edit.getInsertedLength() == 0
                 || anchorsByDeletionSeq.isEmpty()
                 || !AnchorTracker.mayReturnText(provenance)) {
@@ -98,6 +109,17 @@ final class AnchorReplay {
             touchedAnchors.forEach(search::followShortQuote);
             search.followLongQuotes();
         }
+    }
+
+    /** Returns null unless the entry is a repair that names the copies that it keeps. One of release 0.5.0 names none. */
+    private @Nullable KeptCopies findKeptCopies(long seq, Entry entry, Provenance provenance, Hunks hunks) {
+        if (!Limits.isRepairClientId(entry.clientId()) || !AnchorTracker.mayReturnText(provenance)) {
+            return null;
+        }
+        Declaration declaration = Declaration.decode(provenance.declaration());
+        return declaration.references().lostFormats().isEmpty()
+                ? null
+                : new KeptCopies(reader, slice, seq, hunks, declaration);
     }
 
     /** Indexes the deletions of {@code anchor} from {@code firstSeq} on. */

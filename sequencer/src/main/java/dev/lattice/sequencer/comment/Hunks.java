@@ -92,7 +92,7 @@ final class Hunks {
         return count < hunks.size() && hunks.get(count).resultIndex <= resultIndex ? hunks.get(count) : null;
     }
 
-    private int countDeletedBefore(int index) {
+    int countDeletedBefore(int index) {
         int count = countLeadingHunks(hunk -> hunk.start < index);
         if (count == 0) {
             return 0;

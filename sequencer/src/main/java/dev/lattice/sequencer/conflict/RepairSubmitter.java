@@ -1,7 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.conflict.ConflictDetector;
-import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -21,7 +20,7 @@ record RepairSubmitter(ActiveDocuments activeDocuments, DocumentLog document, Ru
             return;
         }
         var client = new ClientKey(repair.user(), ConflictDetector.REPAIR_CLIENT_PREFIX + baseSeq);
-        byte[] declaration = Declaration.createPlain(baseSeq, baseSeq, null).encode();
+        byte[] declaration = repair.declaration().encode();
         activeDocuments.submitEdit(
                 document,
                 new Submission(

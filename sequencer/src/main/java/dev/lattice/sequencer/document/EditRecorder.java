@@ -2,6 +2,7 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.conflict.RecentRanges;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.SuggestionMark;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Original;
@@ -72,6 +73,7 @@ final class EditRecorder {
                 && RecentRanges.isLocal(
                         delta,
                         (start, end) -> accepted.content().getSlice(start, end).getInsertedText());
+        boolean mayAcceptFormat = removesFormatMark(delta);
         boolean mayCollide = isConcurrent
                 && (!isLocal || recentRanges.hasNearChange(submission.client(), declaration.seenSeq(), delta));
         if (isLocal) {
@@ -89,10 +91,12 @@ final class EditRecorder {
                         || mayPassForTyping
                         || hasReferences
                         || mayReturnDispute
+                        || mayAcceptFormat
+                        || (declaration.isUndo() && delta.getFormattedLength() > 0)
                         || !(declaration.isOpaque() || isKeystroke)
                 ? new Provenance(declaration.encode(), originals)
                 : Provenance.NONE;
-        boolean needsCheck = mayCollide || hasReferences || mayReturnDispute;
+        boolean needsCheck = mayCollide || hasReferences || mayReturnDispute || mayAcceptFormat;
         String documentId = log.getDocumentId();
         int schemaVersion = delta.getSchemaVersion();
         if (clusterLevel.isEnabled(Feature.DECLARATIONS)) {
@@ -128,5 +132,14 @@ final class EditRecorder {
         originals = originals.withTimely(accepted.bridge().toOriginal(submission.clientSeq()));
         // An original above the size limit is omitted, and one without edits is ignored.
         return originals.isEmpty() ? originals.withTimely(new Original(1, 1, List.of())) : originals;
+    }
+
+    /** The check disputes the acceptance of a format that another open suggestion has too. */
+    private static boolean removesFormatMark(Delta delta) {
+        return delta.getFormattedLength() > 0
+                && delta.getComponents().stream()
+                        .flatMap(component -> component.attributes().toMap().entrySet().stream())
+                        .anyMatch(entry -> entry.getValue() == null
+                                && SuggestionMark.findKind(entry.getKey()) == SuggestionMark.Kind.FORMAT);
     }
 }

@@ -77,6 +77,34 @@ class AnchorTrackerTest {
         assertThat(getAnchor(1).movedSeq).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "1, 4, 5, 7, '', cd",
+        "4, 1, 2, 4, '', cd",
+        "1, 4, 6, 8, '', dY",
+        "4, 1, 0, 2, '', Xb",
+        "1, 4, 4, 7, ZZ, bcd",
+        "1, 4, 1, 7, '', bcd",
+        "1, 4, 1, 3, '', bc"
+    })
+    void movesToTheCopyThatARepairKeeps(
+            int keptIndex, int deletedIndex, int start, int end, String concurrentText, String expectedText) {
+        createDocument("XbcdbcdY");
+        addThread(start, end);
+        if (!concurrentText.isEmpty()) {
+            appendEdit("bob", Delta.insertAt(0, concurrentText), List.of());
+        }
+        var references = new Declaration.References(
+                List.of(), List.of(), List.of(Address.inVersion(1, keptIndex, 3)), null, List.of(), List.of());
+        appendEntry(
+                "alice",
+                "repair:1",
+                Delta.deleteAt(deletedIndex + concurrentText.length(), 3),
+                Declaration.createPlain(1, 1, null).withReferences(references));
+        assertThat(readThreadTexts()).containsExactly(expectedText);
+        assertThat(getAnchor(1).isAbsentAt(log.size())).isFalse();
+    }
+
     @Test
     void staysWithTheOriginalOfACopy() {
         createDocument("abcdefg");
@@ -424,15 +452,19 @@ class AnchorTrackerTest {
         appendEntry(user, edit, Declaration.derive(log.size(), log.size()).withFirstReadableSeq(firstReadableSeq));
     }
 
-    /** The entry's {@code clientSeq} is its {@code seq}. */
     private void appendEntry(String user, Delta edit, Declaration declaration) {
+        appendEntry(user, "client", edit, declaration);
+    }
+
+    /** The entry's {@code clientSeq} is its {@code seq}. */
+    private void appendEntry(String user, String clientId, Delta edit, Declaration declaration) {
         int index = 0;
         for (Component component : edit.getComponents()) {
             text.replace(index, index + (component.isDelete() ? component.length() : 0), component.text());
             index += component.isDelete() ? 0 : component.length();
         }
         long seq = log.size() + 1L;
-        byte[] entry = new Entry(user, "client", seq, 0, DeltaCodec.encode(edit)).toBytes();
+        byte[] entry = new Entry(user, clientId, seq, 0, DeltaCodec.encode(edit)).toBytes();
         log.add(new LogRecord.Edit(
                 DOCUMENT_ID,
                 seq,
