@@ -46,6 +46,12 @@ class MemberDatabase extends ZKDatabase {
         return super.processTxn(header, transaction, isCopying.getAsBoolean() ? null : digest);
     }
 
+    /** The log files lack the change of {@link ShardRecordRewriter}, so a follower that is far behind must copy the tree. */
+    @Override
+    public boolean isTxnLogSyncEnabled() {
+        return false;
+    }
+
     /** Applies the rest of the log at the end of a term. A commit that is still in progress would overwrite later ones. */
     @Override
     public long fastForwardDataBase() throws IOException {

@@ -4,6 +4,7 @@ import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -13,9 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.common.AtomicFileWritingIdiom;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,10 +130,30 @@ final class MemberDisk implements AutoCloseable {
         if (currentEpoch < 0) {
             return null;
         }
+        Path acceptedEpochFile = getVersionDirectory().resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+        long acceptedEpoch = Files.exists(acceptedEpochFile) ? readEpoch(acceptedEpochFile) : currentEpoch;
+        if (acceptedEpoch < currentEpoch) {
+            throw new IOException("file=%s is damaged: acceptedEpoch=%d is below currentEpoch=%d"
+                    .formatted(acceptedEpochFile, acceptedEpoch, currentEpoch));
+        }
         EmbeddedZooKeeper.configureProcess();
         DatabaseCheck.Result database = DatabaseCheck.replayDatabase(currentDirectory);
         clusterId = database.clusterId();
-        return database.lastZxid() < 0 ? null : new Position(currentEpoch, database.lastZxid());
+        if (database.lastZxid() < 0) {
+            return null;
+        }
+        // A snapshot is written before the epoch files, and ZooKeeper does not start while it is ahead of them.
+        long dataEpoch = ZxidUtils.getEpochFromZxid(database.lastZxid());
+        if (dataEpoch > currentEpoch) {
+            writeEpoch(acceptedEpochFile, Math.max(acceptedEpoch, dataEpoch));
+            writeEpoch(getEpochFile(), dataEpoch);
+        }
+        return new Position(Math.max(currentEpoch, dataEpoch), database.lastZxid());
+    }
+
+    private void writeEpoch(Path file, long epoch) throws IOException {
+        new AtomicFileWritingIdiom(file.toFile(), (Writer writer) -> writer.write(Long.toString(epoch)));
+        FileOperations.syncPath(getVersionDirectory());
     }
 
     /** Returns -1, as ZooKeeper writes for an empty database, until a copy or initialization has completed. */

@@ -108,10 +108,11 @@ final class MemberSupervisor implements AutoCloseable {
 
     /** Gives every shard in this member's database a new generation. The member must be waiting with data. */
     synchronized void startNewGenerations() throws IOException {
-        if (server != null || !report.hasHistory()) {
+        Position position = report.position();
+        if (position == null || !report.hasHistory()) {
             throw new IllegalArgumentException("Cannot rewrite the database of a coordinator with report=" + report);
         }
-        ShardRecordRewriter.startNewGenerations(disk.getDatabaseDirectory(), System.currentTimeMillis());
+        ShardRecordRewriter.startNewGenerations(disk.getDatabaseDirectory(), position.currentEpoch(), System.currentTimeMillis());
         setReport(State.WAITING, disk.recoverDatabase(), "its shards have new generations");
     }
 

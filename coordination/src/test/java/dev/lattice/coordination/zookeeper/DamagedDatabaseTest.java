@@ -43,7 +43,7 @@ class DamagedDatabaseTest {
     @Test
     void damagedNewestSnapshotCountsAsEmptyButUnfinishedOneDoesNot() throws IOException {
         try (MemberDisk disk = writeTwoEpochs()) {
-            ShardRecordRewriter.startNewGenerations(disk.getDatabaseDirectory(), 0);
+            ShardRecordRewriter.startNewGenerations(disk.getDatabaseDirectory(), 2, 0);
             long zxid = Objects.requireNonNull(disk.recoverDatabase()).lastZxid();
             Path versionDirectory = disk.getDatabaseDirectory().resolve("version-2");
 
@@ -52,6 +52,21 @@ class DamagedDatabaseTest {
 
             Files.writeString(versionDirectory.resolve("snapshot.%x".formatted(zxid)), "not a snapshot");
             assertThat(disk.recoverDatabase()).isNull();
+        }
+    }
+
+    /** core-1: ZooKeeper does not start with such a file, so the member must not be chosen as a voter. */
+    @Test
+    void damagedAcceptedEpochCountsAsEmptyButMissingOneDoesNot() throws IOException {
+        try (MemberDisk disk = writeTwoEpochs()) {
+            Path file = disk.getDatabaseDirectory().resolve("version-2/acceptedEpoch");
+            for (String content : new String[] {"", "\0", "x", "1"}) {
+                Files.writeString(file, content);
+                assertThat(disk.recoverDatabase()).as("content=%s", content).isNull();
+            }
+
+            Files.delete(file);
+            assertThat(disk.recoverDatabase()).isNotNull();
         }
     }
 
