@@ -14,4 +14,4 @@
 
 **Cost.** Once the snapshot is written, the recovery must be completed by repeating the command, even if the lost members return first. The source must run this release.
 
-**Tests.** `LostMemberReturnTest`.
+**Tests.** `LostMemberReturnTest`. The tester's three scenarios passed on real processes, once each.

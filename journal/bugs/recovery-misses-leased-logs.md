@@ -17,4 +17,14 @@ The learner of an abandoned move did not know that claim and reported its partia
 
 **Wrong guess.** The owner first seemed stuck forever. Its timeout was about to expire.
 
-**Tests.** `ShardRecoveryPlannerTest.waitsForLogsThatLeaseOfTakeoverOmits` and `waitsForOmittedLogUnlessItsNodeIsLost`, and `VersionReuseTest.replicasReportPendingShardUntilTakeoverOfLostRecordTimesOut`. It was not reproduced on real processes.
+**Tests.** `ShardRecoveryPlannerTest.waitsForLogsThatLeaseOfTakeoverOmits` and `waitsForOmittedLogUnlessItsNodeIsLost`, and `VersionReuseTest.replicasReportPendingShardUntilTakeoverOfLostRecordTimesOut`. That takeover was not reproduced on real processes.
+
+## The remainder: an owner that publishes no status
+
+**Found by** reading (JL1), and then shown on real processes of 0.5.0. The owner was cut off only from the coordinators, so its shard counted as unserved, while its follower omitted its log under the lease. A replaced replica that the owner could not reach reported an old log. With the owner and a stopped member named as lost, the command continued from that log, and two saved edits vanished although the follower had them.
+
+**Fix.** A status lists `leaseOwnerIds`. The command refuses while one of them publishes no status, and says to reconnect or stop it. On the same schedule it refused, and after the owner was killed it kept every edit (one run of each build). Sequencers of 0.5.0 omit the list, so they keep the hole.
+
+**Cost.** Such an owner also delays the recovery of other shards, until it is stopped.
+
+**Test.** `ShardRecoveryPlannerTest.refusesWhileOwnerWithoutStatusRenewsLeases`.

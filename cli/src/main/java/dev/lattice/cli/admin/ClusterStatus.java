@@ -94,6 +94,10 @@ record ClusterStatus(
             if (report == null || !report.state().isServing()) {
                 problems.add("Coordinator " + member + " is " + state + (report == null ? "" : ": " + report.detail()));
             }
+            if (report != null && report.release().maxFeatureLevel() < featureLevel) {
+                problems.add("Coordinator %s runs release %s, which does not support featureLevel=%d; upgrade it"
+                        .formatted(member, report.release().version(), featureLevel));
+            }
             if (report != null && report.diskFailing()) {
                 problems.add("Coordinator " + member + " has a stalled or failing disk; restart no other coordinator");
             }

@@ -99,6 +99,20 @@ class AdminDecisionsTest {
     }
 
     @Test
+    void coordinatorBelowFeatureLevelIsNotHealthy() {
+        var report = new MemberReport(List.of(COORDINATOR), State.LEADING, null, "", new NodeRelease("0.5.0", 5), 1);
+
+        ClusterStatus status = ClusterStatus.summarize(
+                List.of(COORDINATOR),
+                Map.of(COORDINATOR, report),
+                new ClusterView(new TreeMap<>(), List.of()),
+                6,
+                null);
+
+        assertThat(status.problems()).singleElement().asString().contains("does not support featureLevel=6");
+    }
+
+    @Test
     void namesNodesThatUnservedShardWaitsFor() {
         addShard("a", "b", "c");
         addLiveNode("a", List.of(), List.of());
@@ -131,7 +145,10 @@ class AdminDecisionsTest {
     void countsFollowerThatItsOwnerCannotReachAsUnavailable() {
         addShard("a", "b", "c");
         addLiveNode(
-                "a", List.of(0), List.of(), new ReplicationStatus(Map.of(), List.of(), Map.of("c", List.of(0)), 0, 0));
+                "a",
+                List.of(0),
+                List.of(),
+                new ReplicationStatus(Map.of(), List.of(), List.of(), Map.of("c", List.of(0)), 0, 0));
         addLiveNode("b", List.of(), List.of());
         addLiveNode("c", List.of(), List.of());
 

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -63,6 +64,7 @@ public final class ShardRecoveryPlanner {
         var recoveries = new ArrayList<Recovery>();
         for (Versioned<ShardRecord> stored : unservedRecords) {
             requireLogReports();
+            requireOwnerStatuses();
             ShardRecord record = stored.value();
             Map<String, ReplicaLog> logs = collectLogs(liveStatuses, record.shard());
             // Sequencers report the end of a lease at different times, so the highest log might still be missing.
@@ -123,6 +125,19 @@ public final class ShardRecoveryPlanner {
                 throw new AdminException(
                         "Sequencer %s runs version=%s, which does not report its logs; upgrade it first"
                                 .formatted(nodeId, status.release().version()));
+            }
+        });
+    }
+
+    /** Such an owner may be serving any unserved shard, whose replicas then omit their logs. */
+    private void requireOwnerStatuses() {
+        liveStatuses.forEach((nodeId, status) -> {
+            for (String ownerId : Objects.requireNonNull(status.replication()).leaseOwnerIds()) {
+                if (!liveStatuses.containsKey(ownerId)) {
+                    throw new AdminException(("Sequencer %s publishes no status, but still renews leases at %s."
+                                    + " Reconnect it to the coordinators or stop it, and repeat this command")
+                            .formatted(ownerId, nodeId));
+                }
             }
         });
     }

@@ -260,6 +260,7 @@ final class ModelCluster {
                         new ReplicationStatus(
                                 Map.of(),
                                 List.of(),
+                                List.of(),
                                 Map.copyOf(laggingShardsByNode),
                                 receivedPageCounts.getOrDefault(nodeId, 0),
                                 0)));

@@ -23,6 +23,7 @@ class ShardRecoveryPlannerTest {
     private final List<Versioned<ShardRecord>> records = new ArrayList<>();
     private final Map<String, Versioned<NodeStatus>> earlierStatuses = new TreeMap<>();
     private final Map<String, Versioned<NodeStatus>> laterStatuses = new TreeMap<>();
+    private List<String> leaseOwnerIds = List.of();
 
     @Test
     void forcesOnlyUnservedShardsThatHaveSurvivor() {
@@ -161,6 +162,17 @@ class ShardRecoveryPlannerTest {
         assertThat(planRecords("b", "x")).hasSize(1);
     }
 
+    @Test
+    void refusesWhileOwnerWithoutStatusRenewsLeases() {
+        addShard("a", "b", "c");
+        addLiveNode("replaced", List.of(), List.of(), Map.of(0, LOG));
+        leaseOwnerIds = List.of("a");
+        addLiveNode("b", List.of(), List.of(), Map.of());
+        addLiveNode("c", List.of(), List.of(), Map.of());
+
+        assertThatThrownBy(() -> planRecords("a")).hasMessageContaining("a publishes no status");
+    }
+
     private void addMovingShard() {
         records.add(new Versioned<>(new ShardRecord(0, 7, "a", List.of("a", "b", "c"), List.of("x", "y", "z"), 0), 0));
     }
@@ -207,7 +219,7 @@ class ShardRecoveryPlannerTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                new ReplicationStatus(ownerlessLogs, pendingShards, Map.of(), 0, 0));
+                new ReplicationStatus(ownerlessLogs, pendingShards, leaseOwnerIds, Map.of(), 0, 0));
         earlierStatuses.put(nodeId, new Versioned<>(status, 0));
         laterStatuses.put(nodeId, new Versioned<>(status, 1));
     }

@@ -6,6 +6,7 @@ import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.PeerNetwork;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,16 @@ final class LeaseTable {
         }
         InboundLink link = network.findInboundLink(record.owner());
         return link != null && link.isLive() && link.getLeaseEpoch(shard) >= Math.max(1, record.epoch());
+    }
+
+    /** Returns the owners of the shards for which {@link #isRenewed}, in the order of their IDs. */
+    List<String> listRenewingOwners() {
+        return IntStream.range(0, renewedEpochs.length)
+                .filter(this::isRenewed)
+                .mapToObj(shard -> directory.getRecord(shard).owner())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Returns whether the recorded owner renews its lease, or has not yet had the time to begin. */

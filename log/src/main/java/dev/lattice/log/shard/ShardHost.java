@@ -275,6 +275,7 @@ public final class ShardHost {
                         .filter(this::isPending)
                         .boxed()
                         .toList(),
+                services.leases().listRenewingOwners(),
                 listLaggingShardsByFollower(),
                 services.transfers().getReceivedPageCount(),
                 scrubber.getAgeSeconds());
