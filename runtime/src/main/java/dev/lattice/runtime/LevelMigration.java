@@ -35,6 +35,15 @@ public final class LevelMigration {
         this.metadata = metadata;
     }
 
+    /** Throws unless this release supports {@code level}. */
+    public static void requireSupportedLevel(int level) {
+        if (level > FeatureLevel.HIGHEST) {
+            throw new IllegalStateException(
+                    "The cluster has featureLevel=%d, but this release supports up to %d; upgrade this node"
+                            .formatted(level, FeatureLevel.HIGHEST));
+        }
+    }
+
     /** Tries once to raise the level of a stopped cluster. {@code onDone} must read the level again. */
     public void raiseLevel(Runnable onDone) {
         requireStoppedCluster(
@@ -55,7 +64,7 @@ public final class LevelMigration {
                 onDone);
     }
 
-    /** Throws on the event loop if sequencers run below the lowest level, and otherwise runs {@code onPassed}. It changes nothing. */
+    /** Throws on the event loop if the level is too high, or sequencers run below the lowest one, and otherwise runs {@code onPassed}. It changes nothing. */
     public void checkLevel(Runnable onPassed) {
         readOutdatedConfig(config -> requireStoppedCluster(stoppedConfig -> onPassed.run(), onPassed), onPassed);
     }
@@ -94,6 +103,9 @@ public final class LevelMigration {
     private void readOutdatedConfig(Consumer<ClusterConfig> onOutdated, Runnable onSupported) {
         readTable(MetadataTable.CLUSTER, records -> {
             Versioned<ClusterConfig> stored = records.get(ClusterConfig.KEY);
+            if (stored != null) {
+                requireSupportedLevel(stored.value().featureLevel());
+            }
             if (stored != null && stored.value().featureLevel() < FeatureLevel.LOWEST) {
                 onOutdated.accept(stored.value());
             } else {

@@ -44,6 +44,16 @@ class LevelMigrationTest {
         assertThat(doneCount).hasValue(2);
     }
 
+    @Test
+    void refusesLevelThatThisReleaseDoesNotSupport() {
+        storeLevel(FeatureLevel.HIGHEST + 1);
+
+        createMigration("a").checkLevel(doneCount::incrementAndGet);
+
+        assertThatThrownBy(() -> simulation.runFor(TEST_DURATION)).hasStackTraceContaining("upgrade this node");
+        assertThat(doneCount).hasValue(0);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesToJoinRunningCluster(boolean raisesLevel) {

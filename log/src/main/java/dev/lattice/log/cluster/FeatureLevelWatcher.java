@@ -1,9 +1,9 @@
 package dev.lattice.log.cluster;
 
 import dev.lattice.log.LogEnvironment;
-import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.LevelMigration;
 
 /** Keeps a sequencer's {@link dev.lattice.runtime.ClusterLevel} equal to the level in the coordinators. */
 final class FeatureLevelWatcher {
@@ -24,11 +24,7 @@ final class FeatureLevelWatcher {
     }
 
     private void adoptLevel(int level) {
-        if (level > FeatureLevel.HIGHEST) {
-            throw new IllegalStateException(
-                    "The cluster has featureLevel=%d, but this release supports up to %d; upgrade this node"
-                            .formatted(level, FeatureLevel.HIGHEST));
-        }
+        LevelMigration.requireSupportedLevel(level);
         environment.getClusterLevel().raiseTo(level);
     }
 }
