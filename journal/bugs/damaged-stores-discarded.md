@@ -16,7 +16,7 @@ answers "absent" or with an older value. A replica with a lost range is copied f
 - Dropping the damaged table file, as RocksDB's repair does: that uncovers older values without a sign.
 - Dropping each affected shard: with a bad block on each of its replicas, none would be left.
 
-**Limits.** A store whose manifest is damaged is still given up. A bad index block loses its file's whole key range, which for a newly flushed file is every
+**Limits.** A store whose manifest was damaged was still given up, until it got [a copy](damaged-manifest-discards-store.md). A bad index block loses its file's whole key range, which for a newly flushed file is every
 shard. The node still exits, and sequencers that do so together stop editing until two of them are back.
 
 **Tests.** `StoreSalvageTest`, `SequencerDiskTest.keepsReadableValuesOfDamagedStoreAlsoAfterInterruptedRepair` and

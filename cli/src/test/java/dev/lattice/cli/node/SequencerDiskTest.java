@@ -43,6 +43,7 @@ class SequencerDiskTest {
         closeDisk(disk);
         Path current = directory.resolve("replicas/store/CURRENT");
         Files.delete(current.resolveSibling(Files.readString(current).strip()));
+        Files.delete(current.resolveSibling("COPY-" + Files.readString(current).strip()));
 
         disk = SequencerDisk.open(directory);
         var recordNumbers = new ArrayList<Long>();

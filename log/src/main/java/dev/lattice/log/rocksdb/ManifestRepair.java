@@ -69,6 +69,11 @@ final class ManifestRepair {
     }
 
     private static Optional<Path> findCurrentManifest(Path directory) throws IOException {
+        return readManifestPath(directory).filter(Files::exists);
+    }
+
+    /** Returns the file that {@code CURRENT} names, which may be missing. */
+    static Optional<Path> readManifestPath(Path directory) throws IOException {
         String content;
         try {
             content = Files.readString(directory.resolve(CURRENT_FILE), StandardCharsets.ISO_8859_1);
@@ -79,7 +84,7 @@ final class ManifestRepair {
             return Optional.empty();
         }
         return content.matches(MANIFEST_PATTERN + "\n")
-                ? Optional.of(directory.resolve(content.strip())).filter(Files::exists)
+                ? Optional.of(directory.resolve(content.strip()))
                 : Optional.empty();
     }
 
@@ -89,9 +94,9 @@ final class ManifestRepair {
         if (manifest == null) {
             return false;
         }
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] bytes = Files.readAllBytes(manifest);
         int validBytes = countValidBytes(bytes);
-        if (validBytes >= bytes.limit() || bytes.limit() - validBytes > MAX_UNSYNCED_BYTES) {
+        if (validBytes == bytes.length || bytes.length - validBytes > MAX_UNSYNCED_BYTES) {
             return false;
         }
         try (var channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
@@ -100,7 +105,9 @@ final class ManifestRepair {
         return true;
     }
 
-    private static int countValidBytes(ByteBuffer bytes) {
+    /** Returns the length of the intact fragments at the start of {@code manifest}. */
+    static int countValidBytes(byte[] manifest) {
+        ByteBuffer bytes = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
         int offset = 0;
         while (offset + HEADER_BYTES <= bytes.limit()) {
             int endOffset = offset + HEADER_BYTES + Short.toUnsignedInt(bytes.getShort(offset + Integer.BYTES));
@@ -110,7 +117,7 @@ final class ManifestRepair {
             int blockRemainder = BLOCK_BYTES - endOffset % BLOCK_BYTES;
             offset = blockRemainder < HEADER_BYTES ? endOffset + blockRemainder : endOffset;
         }
-        return offset;
+        return Math.min(offset, manifest.length);
     }
 
     private static int computeChecksum(ByteBuffer bytes, int offset, int endOffset) {

@@ -60,14 +60,16 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     private final Path directory;
     private final Options options;
+    private final ManifestCopy manifestCopy;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final FlushOptions flushOptions =
             new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
-    private RocksDbStore(Path directory, RocksDB database, Options options) {
+    private RocksDbStore(Path directory, RocksDB database, Options options, ManifestCopy manifestCopy) {
         super(database, new ReadOptions(), LostRanges.decode(null));
         this.directory = directory;
         this.options = options;
+        this.manifestCopy = manifestCopy;
         try {
             lostRanges = LostRanges.decode(get(LostRanges.createKey()));
         } catch (StorageException exception) {
@@ -97,10 +99,13 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             }
             Files.createDirectories(directory);
             loadLibrary(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
-            ManifestRepair.repairCurrentFile(directory);
+            repairFiles(directory);
             Options options = adjustOptions.apply(createOptions());
-            var store = new RocksDbStore(directory, openDatabase(options, directory), options);
+            var manifestCopy = new ManifestCopy(directory);
+            options.setListeners(List.of(manifestCopy));
+            var store = new RocksDbStore(directory, openDatabase(options, directory), options, manifestCopy);
             store.populateLastLevel();
+            manifestCopy.updateCopy();
             return store;
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
@@ -144,14 +149,23 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Opens a store for reading, although it has a damaged table file. Call {@link #open} first, which loads the library. */
     static RocksDbStore openDamaged(Path directory) {
         try {
-            ManifestRepair.repairCurrentFile(directory);
+            repairFiles(directory);
             Options options = createOptions().setCreateIfMissing(false).setParanoidChecks(false);
-            return new RocksDbStore(directory, RocksDB.openReadOnly(options, directory.toString()), options);
+            return new RocksDbStore(
+                    directory,
+                    RocksDB.openReadOnly(options, directory.toString()),
+                    options,
+                    new ManifestCopy(directory));
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
             throw new StorageException("Cannot open directory=" + directory + ": " + exception, false, exception);
         }
+    }
+
+    private static void repairFiles(Path directory) throws IOException {
+        ManifestCopy.restoreManifest(directory);
+        ManifestRepair.repairCurrentFile(directory);
     }
 
     private static RocksDB openDatabase(Options options, Path directory) throws RocksDBException, IOException {
@@ -240,6 +254,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             lostRanges = remainingRanges;
             if (sync) {
                 database.flush(flushOptions);
+                manifestCopy.updateCopy();
             }
         } catch (RocksDBException exception) {
             StorageException failure = translateException("write", exception);
@@ -284,6 +299,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         writeOptions.close();
         flushOptions.close();
         options.close();
+        manifestCopy.close();
     }
 
     /**

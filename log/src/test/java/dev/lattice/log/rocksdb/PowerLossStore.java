@@ -85,8 +85,12 @@ public final class PowerLossStore implements KeyValueStore, AutoCloseable {
     /** Drops synced manifest records, as a disk that ignores fsync does, and opens what remains. */
     public void truncateManifest(long sizeBytes) throws IOException {
         closeStore();
-        try (var channel = FileChannel.open(findManifest(), StandardOpenOption.WRITE)) {
-            channel.truncate(sizeBytes);
+        Path manifest = findManifest();
+        for (Path file :
+                List.of(manifest, manifest.resolveSibling(ManifestCopy.FILE_PREFIX + manifest.getFileName()))) {
+            try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                channel.truncate(sizeBytes);
+            }
         }
         store = openStore();
     }

@@ -147,9 +147,13 @@ class RocksDbStoreTest {
             store.write(new WriteBatch().put(toBytes(1), toBytes(10)), true);
             store.write(new WriteBatch().put(toBytes(2), toBytes(20)), true);
         }
-        try (var manifests = Files.newDirectoryStream(directory.resolve("store"), "MANIFEST-*");
-                var channel = FileChannel.open(manifests.iterator().next(), StandardOpenOption.WRITE)) {
-            channel.write(ByteBuffer.allocate(40), channel.size() - 40);
+        // The manifest's copy has no record of an interrupted flush either.
+        try (var manifests = Files.newDirectoryStream(directory.resolve("store"), "*MANIFEST-*")) {
+            for (Path manifest : manifests) {
+                try (var channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
+                    channel.write(ByteBuffer.allocate(40), channel.size() - 40);
+                }
+            }
         }
         try (var store = openStore()) {
             assertThat(scanValues(store, 0, 9)).containsExactly(10);
