@@ -17,6 +17,9 @@ import dev.lattice.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterIdentityTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -154,6 +157,38 @@ class ClusterIdentityTest {
         fixture.runMillis(3_500);
 
         assertThat(router.isReady()).isTrue();
+    }
+
+    /** Two sequencers of the gateway's cluster are down, and another cluster runs at their addresses. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void servesNoClusterIfMostSeedsAnswerAtAddressesThatAnotherClusterAnnounces(int answerDelayMillis) {
+        startSequencer("foreign-1", 2);
+        startSequencer("foreign-2", 2);
+        var process = new SimulatedProcess(fixture.simulation, "own");
+        var nodes = List.of(new NodeAddress("down-1", "foreign-1"), new NodeAddress("down-2", "foreign-2"));
+        new FakeSequencer(process, fixture.network.attachProcess(process), "own", nodes, fixture.store)
+                .announceOwner(1, "own");
+        process.pause();
+        ShardRouter router = startRouter("foreign-1", "foreign-2", "own");
+        fixture.runMillis(answerDelayMillis);
+        process.resume();
+        fixture.runMillis(30_000);
+
+        assertThat(router.isReady()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A gateway cannot tell this from one wrong seed, with the clusters exchanged",
+            withExceptions = AssertionError.class)
+    void doesNotJoinClusterOfMostSeedsAfterItsOwnSequencersHaveMoved() {
+        startSequencer("foreign-1", 2);
+        startSequencer("foreign-2", 2);
+        startRouter("foreign-1", "foreign-2", "s1");
+        fixture.runMillis(30_000);
+
+        assertThat(startingNetwork.getClusterIdentity().getClusterId()).isNotEqualTo(2);
     }
 
     /** The gateway's cluster still announces the address, as it does that of a removed node. */

@@ -12,9 +12,11 @@ import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Network;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -65,6 +67,7 @@ public final class ShardRouter {
     private final Map<String, SequencerLink> linksByAddress = new LinkedHashMap<>();
     private final Map<String, String> addressesByNodeId = new LinkedHashMap<>();
     private final Map<String, Long> clusterIdsBySeed = new LinkedHashMap<>();
+    private final Map<Long, Set<String>> announcedAddressesByCluster = new LinkedHashMap<>();
     private final Map<String, Long> fingerprintsByBucket = new LinkedHashMap<>();
     private final LinkEvents linkEvents = new LinkEvents();
     private Consumer<List<Revocation>> revocationListener = revocations -> {};
@@ -252,6 +255,7 @@ public final class ShardRouter {
         for (SequencerLink seed : linksByAddress.values()) {
             if (seed.isAwaitingAdmission()) {
                 hasNewAnswer |= clusterIdsBySeed.put(seed.getAddress(), seed.getClusterId()) == null;
+                getAnnouncedAddresses(seed.getClusterId()).addAll(seed.listAnnouncedAddresses());
             }
         }
         if (hasNewAnswer && Set.copyOf(clusterIdsBySeed.values()).size() > 1) {
@@ -263,7 +267,29 @@ public final class ShardRouter {
                 .distinct()
                 .filter(clusterId -> 2 * countSeeds(clusterId) + (areSeedsUnanimous() ? 1 : 0) > linksByAddress.size())
                 .toList();
-        return clusterIds.size() == 1 ? clusterIds.get(0) : ClusterIdentity.UNKNOWN_ID;
+        return clusterIds.size() == 1 && !isContested(clusterIds.get(0))
+                ? clusterIds.get(0)
+                : ClusterIdentity.UNKNOWN_ID;
+    }
+
+    /**
+     * Returns whether another cluster lists, as its own, a seed that has answered for {@code clusterId}, or may still do so.
+     * The majority may then be running at the addresses of this gateway's stopped sequencers.
+     */
+    private boolean isContested(long clusterId) {
+        Set<String> ownAddresses = getAnnouncedAddresses(clusterId);
+        return linksByAddress.values().stream().anyMatch(seed -> {
+            Long answer = clusterIdsBySeed.get(seed.getAddress());
+            return answer == null
+                    ? seed.getFailureCount() == 0 && !ownAddresses.contains(seed.getAddress())
+                    : answer != clusterId
+                            && getAnnouncedAddresses(answer).stream()
+                                    .anyMatch(address -> Objects.equals(clusterIdsBySeed.get(address), clusterId));
+        });
+    }
+
+    private Set<String> getAnnouncedAddresses(long clusterId) {
+        return announcedAddressesByCluster.computeIfAbsent(clusterId, unused -> new HashSet<>());
     }
 
     /** Returns whether several seeds have answered for one cluster, and all others have failed. Half of all seeds then suffices. */
@@ -276,10 +302,7 @@ public final class ShardRouter {
     }
 
     private long countSeeds(long clusterId) {
-        Set<String> addresses = linksByAddress.values().stream()
-                .filter(seed -> seed.getClusterId() == clusterId)
-                .flatMap(seed -> seed.listAnnouncedAddresses().stream())
-                .collect(Collectors.toSet());
+        Set<String> addresses = getAnnouncedAddresses(clusterId);
         return linksByAddress.values().stream()
                 .filter(seed -> {
                     Long answer = clusterIdsBySeed.get(seed.getAddress());
