@@ -19,4 +19,4 @@ In the first seed, a restarted replica also had every committed entry, followed 
 
 **Not chosen.** Retaining entries while a replica is damaged: the damage can be found after they have expired. Copying from the intact replica: if that is outdated, the receiver is no longer empty, and never accepts the gaps that it then needs.
 
-**Limit.** A reply has only the checksums of the replica's last epoch. If its replaced entries are of a later epoch than the owner's applied position, it still counts as outdated.
+**Limit.** A reply has only the checksums of the replica's last epoch. If its replaced entries are of a later epoch than the owner's applied position, it still counts as outdated (expected failure `CopyGapsTest.restartedReplicaWithReplacedEpochNeedsNoCopyFromDamagedOwner`).

@@ -9,3 +9,7 @@
 
 **A second schedule needs no lost disk.** In `scripts/simulate.sh --seed 152019707`, the one failure of 20,000 seeds on `aee94abc`, a move between cells was planned again while two new replicas deleted their copies. Both were stale when the owner wrote the joint record.
 All five replicas promised its epoch, but the shard was still unserved when the schedule failed 23 s later. That this has the same cause is a guess from the trace.
+
+**That guess was half of the cause.** An owner normally aborts a move that it cannot take over, but only if the record is the latest joint record that it attempted. In a scripted schedule, its first write timed out, it attempted one for other replicas, and the first took effect late. Nobody then aborts, and the claims count two stale disks. With no second attempt, the same schedule is served. The seed's trace has the same two plans.
+
+**Tests.** Two expected failures in `StaleReplicaMoveTest`, each beside a passing control.

@@ -24,3 +24,12 @@ On real processes, with 120 documents of which 12 were damaged (one run each):
 
 **Limit.** A document that has changed since, by entries that have expired, has no current copy anywhere. Serving the earlier version would reuse numbers, and a copy of the shard would erase it.
 The outdated member therefore keeps its data and does not catch up (`CopyGapsTest.outdatedReplicaCatchesUpAlthoughUnreadableKeyHasChanged`). The same holds if no damaged replica has an index that reaches back far enough: it starts at level 4, and again after a copy.
+
+**Two attempts to let it catch up failed** (JL4), both in `CopyGapsTest`:
+
+| Attempt | Result |
+|---|---|
+| An intact, outdated replica accepts a copy with gaps | It catches up, but copies before the others have repaired from it. That erased the only readable value of unchanged keys too, and three tests failed |
+| The same, once the source's repair has finished a complete pass | It still does not catch up, and two moves away from a stopped replica never end |
+
+Either erases the last readable version of the changed document. A fix has to keep that version outside the replica's state, where deletions still reach it, which needs a new stored format. That was not built.

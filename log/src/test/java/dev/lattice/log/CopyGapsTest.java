@@ -8,6 +8,7 @@ import dev.lattice.log.harness.TestNode;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Copies of a shard with a key that its sources cannot read. */
 class CopyGapsTest {
@@ -126,25 +128,48 @@ class CopyGapsTest {
         cluster.isolateNode(nodes.get(0));
         assertThat(nodes.get(0).getUser().tryAppend(0, 20)).isPresent();
         cluster.runFor(Duration.ofMillis(20));
-        nodes.get(0).kill();
-        cluster.runFor(Duration.ofSeconds(1));
-        assertThat(nodes.get(0).readStoredEntries(0))
-                .hasSizeLessThan(nodes.get(1).readStoredEntries(0).size());
-        values.clear();
-        getStore(1).scanRange(START_KEY, END_KEY, values::add);
-        Collections.rotate(values, 11);
-        damageReplicas(1);
-        cluster.getNetwork().healPartitions();
-        nodes.get(2).start();
-        cluster.runFor(Duration.ofSeconds(20));
-        assertThat(cluster.getRecord(0).owner()).isEqualTo(nodes.get(1).getNodeId());
-
-        nodes.get(0).start();
-        cluster.runFor(Duration.ofSeconds(1));
+        restartFirstNodeBesideDamagedOwner();
 
         assertThat(nodes.get(0).getLog().getCommitIndex(0))
                 .isEqualTo(nodes.get(1).getLog().getCommitIndex(0));
         cluster.assertReplicasConverge();
+    }
+
+    /** As above, but the replaced entry begins an epoch, so the reply has no checksum of the owner's applied position. */
+    @Test
+    @ExpectedToFail(
+            value = "JH9: a reply has only the checksums of the replica's last epoch",
+            withExceptions = AssertionFailedError.class)
+    void restartedReplicaWithReplacedEpochNeedsNoCopyFromDamagedOwner() {
+        nodes.get(2).kill();
+        commitAndCompactEntries();
+        cluster.commitEntries(0, 2);
+        ShardRecord record = cluster.getRecord(0);
+        long nextEpoch = record.epoch() + 1;
+        cluster.getNetwork().delayRoute(nodes.get(0).getNodeId(), nodes.get(1).getNodeId(), Duration.ofMillis(50));
+        cluster.getCoordinator()
+                .putRecord(
+                        MetadataTable.SHARDS,
+                        "0",
+                        new ShardRecord(0, nextEpoch, record.owner(), record.replicas(), List.of(), 0));
+        cluster.waitUntil(
+                "the first entry of the epoch",
+                () -> nodes.get(0)
+                                .readDisk()
+                                .replicas()
+                                .get(0)
+                                .tail()
+                                .getLastPosition()
+                                .epoch()
+                        == nextEpoch);
+        cluster.isolateNode(nodes.get(0));
+        cluster.getNetwork().resetConnections(nodes.get(0).getNodeId(), 1);
+        restartFirstNodeBesideDamagedOwner();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.findOwner(0).isPresent())
+                .as("an owner with a quorum")
+                .isTrue();
     }
 
     @Test
@@ -264,6 +289,24 @@ class CopyGapsTest {
         cluster.runFor(Duration.ofSeconds(60));
 
         assertThat(getStore(2).get(getDamagedKey())).isNotNull();
+    }
+
+    private void restartFirstNodeBesideDamagedOwner() {
+        nodes.get(0).kill();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(nodes.get(0).readStoredEntries(0))
+                .hasSizeLessThan(nodes.get(1).readStoredEntries(0).size());
+        values.clear();
+        getStore(1).scanRange(START_KEY, END_KEY, values::add);
+        Collections.rotate(values, 11);
+        damageReplicas(1);
+        cluster.getNetwork().healPartitions();
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.getRecord(0).owner()).isEqualTo(nodes.get(1).getNodeId());
+
+        nodes.get(0).start();
+        cluster.runFor(Duration.ofSeconds(1));
     }
 
     private void damageKeyThatThirdReplicaLacks() {

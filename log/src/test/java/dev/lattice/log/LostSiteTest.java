@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node {@code n} is in site {@code n % 3}, and nodes 0 to 2 are the replicas. Node 0 is the owner, and site 2 is lost. */
 class LostSiteTest {
@@ -113,6 +114,30 @@ class LostSiteTest {
         cluster.runFor(Duration.ofSeconds(60));
 
         assertThat(owner.getCount("witness.delegations")).isEqualTo(1);
+    }
+
+    @Test
+    void editingContinuesWithoutCoordinators() {
+        assertThat(measurePauseWithoutCoordinators(Duration.ZERO)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "core-4: the owner closes a slow delegation before it has stored a successor",
+            withExceptions = AssertionError.class)
+    void editingContinuesWithoutCoordinatorsAfterDelegateWasSlow() {
+        assertThat(measurePauseWithoutCoordinators(Duration.ofMillis(40))).isLessThan(Duration.ofSeconds(1));
+    }
+
+    /** Returns the longest pause after node 3 has had {@code delegateDelay} for a while, and has recovered. */
+    private Duration measurePauseWithoutCoordinators(Duration delegateDelay) {
+        loseSite();
+        cluster.startLoad(Duration.ofMillis(20));
+        cluster.getCoordinator().setAvailable(false);
+        cluster.getNetwork().impairHost(cluster.getNode(3).getNodeId(), delegateDelay, 0);
+        cluster.runFor(Duration.ofSeconds(8));
+        cluster.getNetwork().impairHost(cluster.getNode(3).getNodeId(), Duration.ZERO, 0);
+        return cluster.measureLongestPause(Duration.ofSeconds(20));
     }
 
     private void loseSite() {

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the links between sequencers and gateways delay typists. */
 class GatewayLinkTest {
@@ -62,6 +63,29 @@ class GatewayLinkTest {
             assertThat(measureLongestWait(run.workload.getEditors())).isLessThan(MAX_WAIT);
             assertThat(host.isReady()).isTrue();
         }
+    }
+
+    @Test
+    void pasteIsSavedAfterOwnerLosesAllPackets() {
+        assertThat(measurePasteWait(0)).isLessThan(Duration.ofSeconds(10));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "core-5: a sequencer that loses only full-size packets keeps its shards",
+            withExceptions = AssertionError.class)
+    void pasteIsSavedAfterOwnerLosesLargePackets() {
+        assertThat(measurePasteWait(1_400)).isLessThan(Duration.ofSeconds(10));
+    }
+
+    private Duration measurePasteWait(int maxFrameBytes) {
+        run.workload.stopTyping();
+        run.runFor(Duration.ofSeconds(5));
+        Editor editor = run.workload.getEditors().get(0);
+        String owner = run.cluster.getRecord(Workload.getDocumentId(0)).owner();
+        run.cluster.getNetwork().limitFrameBytes(owner, maxFrameBytes);
+        editor.pasteText(3_000);
+        return measureLongestWait(List.of(editor));
     }
 
     /** Runs the cluster for 15 s. */

@@ -30,6 +30,7 @@ final class SimulatedLink implements Link {
     private boolean open;
     private boolean closed;
     private boolean reset;
+    private boolean stalled;
 
     /** Whether the link is closed, but a process that has returned to a snapshot has not noticed that yet. */
     private boolean orphaned;
@@ -47,6 +48,11 @@ final class SimulatedLink implements Link {
     public void send(Encodable frame) {
         if (!closed && !reset) {
             byte[] bytes = frame.toBytes();
+            stalled |= bytes.length > network.getMaxFrameBytes(process.getHost(), peerHost);
+            if (stalled) {
+                unreadBytes += bytes.length;
+                return;
+            }
             long transmissionNanos = network.reserveBandwidth(process.getHost(), peerHost, bytes.length);
             long retransmissionNanos =
                     network.sampleRetransmissionNanos(process.getHost(), peerHost) + transmissionNanos;

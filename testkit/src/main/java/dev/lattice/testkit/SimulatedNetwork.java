@@ -52,6 +52,7 @@ public final class SimulatedNetwork {
     private final Map<Route, Long> delayNanosByRoute = new HashMap<>();
     private final Map<Route, Double> lossProbabilityByRoute = new HashMap<>();
     private final Map<String, Integer> connectCountsByHost = new HashMap<>();
+    private final Map<String, Integer> maxFrameBytesByHost = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
     private final Set<Route> preservedRoutes = new HashSet<>();
     private final Set<SimulatedLink> links = new LinkedHashSet<>();
@@ -137,6 +138,17 @@ public final class SimulatedNetwork {
     public void removeBandwidthLimit(String host) {
         uplinks.remove(host);
         downlinks.remove(host);
+    }
+
+    /** A larger frame to or from {@code host} is lost with all later frames of its link, as on a path with a wrong MTU. */
+    public void limitFrameBytes(String host, int maxFrameBytes) {
+        maxFrameBytesByHost.put(host, maxFrameBytes);
+    }
+
+    int getMaxFrameBytes(String sourceHost, String targetHost) {
+        return Math.min(
+                maxFrameBytesByHost.getOrDefault(sourceHost, Integer.MAX_VALUE),
+                maxFrameBytesByHost.getOrDefault(targetHost, Integer.MAX_VALUE));
     }
 
     /** Sets how many sent bytes the peer may leave unread before a link is unwritable. */

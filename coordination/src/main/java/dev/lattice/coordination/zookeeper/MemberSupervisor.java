@@ -112,7 +112,8 @@ final class MemberSupervisor implements AutoCloseable {
         if (position == null || !report.hasHistory()) {
             throw new IllegalArgumentException("Cannot rewrite the database of a coordinator with report=" + report);
         }
-        ShardRecordRewriter.startNewGenerations(disk.getDatabaseDirectory(), position.currentEpoch(), System.currentTimeMillis());
+        ShardRecordRewriter.startNewGenerations(
+                disk.getDatabaseDirectory(), position.currentEpoch(), System.currentTimeMillis());
         setReport(State.WAITING, disk.recoverDatabase(), "its shards have new generations");
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlacementTest {
     @ParameterizedTest
@@ -178,6 +179,21 @@ class PlacementTest {
         cluster.setIntent("n0", Action.DRAIN);
 
         cluster.runSeconds(ModelCluster.SETTINGS.replaceAfter().toSeconds() + 120);
+
+        assertThat(cluster.countReplicas("n0")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "JH4: a drain waits without limit for a degraded node of its zone",
+            withExceptions = AssertionError.class)
+    void drainEndsWhileTheOtherNodeOfItsZoneIsDegraded() {
+        ModelCluster cluster = createCluster(64, "abcabc");
+        cluster.degradedNodes.add("n3");
+        cluster.runSeconds(10);
+        cluster.setIntent("n0", Action.DRAIN);
+
+        cluster.runSeconds(ModelCluster.SETTINGS.replaceAfter().toSeconds() + 600);
 
         assertThat(cluster.countReplicas("n0")).isZero();
     }

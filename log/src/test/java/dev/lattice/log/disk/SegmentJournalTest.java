@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentJournalTest {
     private static final int SEGMENT_BYTES = 4096;
@@ -140,6 +141,21 @@ class SegmentJournalTest {
     }
 
     private void assertReplayReportsCorruption() {
+        assertThatThrownBy(this::restartAndReplay)
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue());
+    }
+
+    /** A directory opens and then fails to read, as a file with a bad sector does. The log retries any other failure forever. */
+    @Test
+    @ExpectedToFail(
+            value = "core-2: a failed read of the journal is not corruption",
+            withExceptions = AssertionError.class)
+    void reportsUnreadableSegmentAsCorruption() throws IOException {
+        Files.delete(getSegmentFile(1));
+        Files.createDirectory(getSegmentFile(1));
+
         assertThatThrownBy(this::restartAndReplay)
                 .isInstanceOfSatisfying(
                         StorageException.class,

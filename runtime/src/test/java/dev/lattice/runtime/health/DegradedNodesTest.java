@@ -3,6 +3,7 @@ package dev.lattice.runtime.health;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each letter is a node. How often a report repeats it is its delay. */
 class DegradedNodesTest {
@@ -243,6 +245,35 @@ class DegradedNodesTest {
             }
         }
         assertThat(evictionCount).isEqualTo(1);
+    }
+
+    /** The cell has lost its third node, and the survivor that has the work delays by 600 ms from some time after it took it. */
+    @Test
+    @ExpectedToFail(
+            value = "JT1, JT6: a required node is evicted for a delay that its load causes",
+            withExceptions = AssertionError.class)
+    void overloadedSurvivorsDoNotEvictEachOther() {
+        assertThat(Stream.of(2, 5, 10, 20, 40, 60).map(DegradedNodesTest::countSurvivorEvictions))
+                .containsOnly(0);
+    }
+
+    private static int countSurvivorEvictions(int onsetSeconds) {
+        var cell = new DegradedNodes();
+        cell.setRequiredNodes(Set.of("a", "b"));
+        cell.updateNodes(0, List.of("a", "b", "c"), false, List.of(Map.of()), Map.of());
+        String loadedId = "a";
+        long takeoverSeconds = 1;
+        int evictionCount = 0;
+        for (long second = 1; second <= 600; second++) {
+            Map<String, Long> report = second - takeoverSeconds >= onsetSeconds ? Map.of(loadedId, 600L) : Map.of();
+            cell.updateNodes(SECONDS.toNanos(second), List.of("a", "b"), false, List.of(report), Map.of());
+            if (cell.listNodeIds().contains(loadedId)) {
+                evictionCount++;
+                takeoverSeconds = second;
+                loadedId = loadedId.equals("a") ? "b" : "a";
+            }
+        }
+        return evictionCount;
     }
 
     /** Advances by one second, and returns the degraded nodes. */
