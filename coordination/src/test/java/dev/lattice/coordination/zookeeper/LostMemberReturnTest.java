@@ -67,12 +67,13 @@ class LostMemberReturnTest {
         try (var admin = new ClusterAdmin(ensemble.getEnsemble())) {
             admin.putRecord(MetadataTable.SHARDS, "0", new ShardRecord(0, 7, "a", List.of("a"), List.of(), 0));
         }
+        // A read makes the member catch up.
+        ensemble.readNodeIds(0);
         Path oldDisk = ensemble.getDataDirectory(0).resolveSibling("old");
         if (lostEpochCount == 0) {
             ensemble.readNodeIds(2);
             ensemble.stopMembers(2, 1, 0);
         } else {
-            ensemble.readNodeIds(0);
             ensemble.stopMembers(0);
             Files.move(ensemble.getDataDirectory(0), oldDisk);
             // A cold start needs an answer from member 0, whose new disk is discarded afterwards.
