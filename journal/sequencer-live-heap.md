@@ -50,3 +50,5 @@ The other seeds of `SeedSearchTest` passed. I did not find the cause. C is the c
 - **A node's conflict windows have no common limit,** so many busy rooms can exhaust its heap. C bounded it in one run of 205 s, and needs the cause of seed 409 first.
 - **That cause may be in the released code.** C uses the load that follows an owner change or an idle worker's end, so those may shorten a mark too. That was not shown.
 - **The replays remain,** also with C. A checkpoint that summarized each user's recent cuts might avoid most of them, but changes a stored format and a rule of the detector.
+
+[Segments](detector-segments.md) have since closed all three.
