@@ -32,7 +32,8 @@ final class CachedEntries {
                 if (readBytes <= MAX_BYTES) {
                     edits.put(seq, new StoredEdit(entry, provenance));
                 }
-                return continues[0] = visitor.visitEdit(seq, entry, provenance);
+                continues[0] = visitor.visitEdit(seq, entry, provenance);
+                return continues[0];
             });
             visitedSeq = gapEndSeq;
         }
