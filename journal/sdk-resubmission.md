@@ -22,8 +22,8 @@ A tab can resubmit, and close before it has written its record. Its record then 
 Every holder sends all of its refused edits as `clientSeq` 1 of that ID. One that finds this entry in the log drops its edits if the entry has their text, and
 otherwise returns them as `partly_saved`. Edits that are returned lead to a random ID, because the next edit under it is unrelated to them.
 
-A tab of 0.5.0 resubmitted under a random ID. For its records alone, the text is compared with the first suggestion of the user's other clients. A match is returned
-as `partly_saved`, and not dropped, because it may be chance.
+A tab of 0.5.0 resubmitted under a random ID. For its records alone, the edits are compared with the first suggestion of the user's other clients. A match is returned
+as `partly_saved`, and not dropped, because it may be chance. A comparison of the text alone [matched unrelated sentences](bugs/record-falsely-partly-saved.md).
 
 ## Content
 

@@ -26,9 +26,14 @@ export function containsInsertedText(outer: Edit, inner: Edit): boolean {
   const [outerText, innerText] = [outer, inner].map(({ ops }) =>
     ops.map((op) => (op.insert as string | undefined) ?? "").join(""),
   );
+  return isSubsequence(innerText!, outerText!);
+}
+
+/** Returns whether `outerText` has all characters of `innerText` in order. */
+export function isSubsequence(innerText: string, outerText: string): boolean {
   let index = 0;
-  for (const character of innerText!) {
-    index = outerText!.indexOf(character, index) + 1;
+  for (const character of innerText) {
+    index = outerText.indexOf(character, index) + 1;
     if (index === 0) return false;
   }
   return true;

@@ -23,7 +23,8 @@ export function convertToSuggestion(refused: Edit, readBase: RangeReader, author
   const tracker = new Tracker(id, author);
   const parts = splitAtRuns(refused, readBase);
   const omittedChanges = new Map<Op, Attributes>();
-  const decidedIds = new Set<string>();
+  /** For each suggestion whose decision is omitted, the kind of mark whose text that decision deletes. */
+  const deletedKinds = new Map<string, SuggestionMark["kind"]>();
   for (const { op, run } of parts) {
     if (run === undefined || op.attributes === undefined) continue;
     const before = run.attributes ?? {};
@@ -31,15 +32,19 @@ export function convertToSuggestion(refused: Edit, readBase: RangeReader, author
     omittedChanges.set(op, selectOmittedChange(op.attributes, after, author));
     for (const mark of listSuggestionMarks(before)) {
       const key = getMarkKey(mark);
-      if (op.attributes[key] === null && key in after) decidedIds.add(getSuggestionId(mark));
+      const suggestionId = getSuggestionId(mark);
+      if (op.attributes[key] !== null || !(key in after)) continue;
+      // A later format can make an accepted one look rejected, so the other kinds take precedence.
+      if (mark.kind === "format" && deletedKinds.has(suggestionId)) continue;
+      deletedKinds.set(suggestionId, isAcceptance(mark, op.attributes) ? "deletion" : "insertion");
     }
   }
-  const isDecided = (mark: SuggestionMark) => decidedIds.has(getSuggestionId(mark));
+  const isDeletedByDecision = (mark: SuggestionMark) => deletedKinds.get(getSuggestionId(mark)) === mark.kind;
   const [trackable, restoration, omitted] = [new Delta(), new Delta(), new Delta()];
   for (const { op, run } of parts) {
     const length = getOpLength(op);
     // The deletion of one half of a replacement, without the decision on the other, would leave neither text.
-    if (op.delete !== undefined && listSuggestionMarks(run!.attributes).some(isDecided)) {
+    if (op.delete !== undefined && listSuggestionMarks(run!.attributes).some(isDeletedByDecision)) {
       trackable.retain(length);
       restoration.push(run!);
       omitted.push(op);
@@ -51,6 +56,12 @@ export function convertToSuggestion(refused: Edit, readBase: RangeReader, author
   }
   const { edit, correction } = trackEdit(trackable.chop(), readBase, author, id);
   return { edit, correction: restoration.chop().compose(correction), omitted: omitted.chop() };
+}
+
+/** `change` removes `mark` from a run that stays. Returns false if that rejects its suggestion. */
+function isAcceptance({ kind, changes }: SuggestionMark, change: Attributes): boolean {
+  if (kind !== "format") return kind === "insertion";
+  return ![...changes].some(([key, { oldValue }]) => change[key] === oldValue);
 }
 
 function splitAtRuns(edit: Edit, readBase: RangeReader): Part[] {

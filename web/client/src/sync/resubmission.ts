@@ -8,6 +8,7 @@ import type { Address, ScreenRange } from "../protocol/declaration-codec.js";
 import { isEditorRole, isReadOnlyRole } from "../roles.js";
 import { convertToSuggestion } from "../suggestions/conversion.js";
 import { isInsertedBy } from "../suggestions/marks.js";
+import { containsInserts, containsRemovals } from "../suggestions/revisions.js";
 import type { Role } from "../types.js";
 import type { EditIntent, PendingEdit, SyncState } from "./sync-state.js";
 
@@ -39,21 +40,27 @@ export class Resubmitter {
   /** Since this client's last entry. */
   #attemptCount = 0;
   /** The first entry of a client ID that succeeds the current one. It has some revision of the pending edits. */
-  #successorEntry: { readonly seq: number; readonly edit: Edit } | null = null;
-  /** The first suggestions of this user's other client IDs, if `mayHaveRandomSuccessor`. */
-  #firstSuggestions: Edit[] = [];
+  #successorEntry: { readonly seq: number; readonly edit: Edit; readonly hasRemovals: boolean } | null = null;
+  /** Whether the first suggestion of another client ID of this user has the pending edits, if `mayHaveRandomSuccessor`. */
+  #hasRandomSuccessor = false;
 
   constructor(state: SyncState) {
     this.#state = state;
   }
 
-  /** Call with the first entry of each other client ID of this user. */
+  /** Call with the first entry of each other client ID of this user, before the pending edits are transformed past it. */
   handleFirstEntry(clientId: string, logged: Edit): void {
-    const { seq, user, mayHaveRandomSuccessor } = this.#state;
+    const { seq, user, mayHaveRandomSuccessor, pendingEdits } = this.#state;
     const [own, other] = [parseClientId(this.#state.clientId), parseClientId(clientId)];
-    if (other.root === own.root && other.number > own.number) this.#successorEntry ??= { seq, edit: logged.clone() };
-    else if (mayHaveRandomSuccessor && logged.ops.some(({ attributes }) => isInsertedBy(attributes, user)))
-      this.#firstSuggestions.push(logged.clone());
+    const composePendingEdits = () => Edit.composeAll(pendingEdits.map(({ edit }) => edit));
+    if (other.root === own.root && other.number > own.number) {
+      const hasRemovals = containsRemovals(logged, composePendingEdits());
+      this.#successorEntry ??= { seq: seq + 1, edit: logged.clone(), hasRemovals };
+    } else if (mayHaveRandomSuccessor && logged.ops.some(({ attributes }) => isInsertedBy(attributes, user))) {
+      const pending = composePendingEdits();
+      this.#hasRandomSuccessor ||=
+        pending.insertedLength > 0 && containsInserts(logged, pending, user) && containsRemovals(logged, pending);
+    }
   }
 
   handleOwnEntry(): void {
@@ -73,18 +80,16 @@ export class Resubmitter {
   replaceRefusedEdits(error: LatticeError, role: Role, content: Content | null): Resubmission | LatticeError {
     const state = this.#state;
     const { pendingEdits: refused, clientId: closedId } = state;
-    const [successorEntry, firstSuggestions] = [this.#successorEntry, this.#firstSuggestions];
-    [this.#successorEntry, this.#firstSuggestions] = [null, []];
+    const [successorEntry, hasRandomSuccessor] = [this.#successorEntry, this.#hasRandomSuccessor];
+    [this.#successorEntry, this.#hasRandomSuccessor] = [null, false];
     state.replaceClientId();
     if (content === null || refused.length === 0) return this.#endAttempts(error);
     const composed = Edit.composeAll(refused.map(({ edit }) => edit));
-    if (successorEntry !== null && containsInsertedText(successorEntry.edit, composed)) {
+    if (successorEntry?.hasRemovals && containsInsertedText(successorEntry.edit, composed)) {
       const saved = Promise.resolve(successorEntry.seq);
       return { saved, correction: composed.invert(content.readRange), omission: null };
     }
-    const mayBeLogged =
-      composed.insertedLength > 0 && firstSuggestions.some((edit) => containsInsertedText(edit, composed));
-    if (successorEntry !== null || mayBeLogged)
+    if (successorEntry !== null || hasRandomSuccessor)
       return this.#endAttempts(new LatticeError("partly_saved", PARTLY_SAVED_MESSAGE));
     if (++this.#attemptCount > MAX_ATTEMPT_COUNT) return this.#endAttempts(error);
 

@@ -127,8 +127,8 @@ export class Session implements StreamListener {
       this.#listener.handleOwnEntry(logged, pendingEdit);
     } else {
       this.#listener.prepareRemoteEntry?.(logged);
-      const local = state.transformRemoteEdit(logged);
       if (clientSeq === 1 && author.user === state.user) this.#resubmitter.handleFirstEntry(author.clientId, logged);
+      const local = state.transformRemoteEdit(logged);
       this.#listener.handleRemoteEntry?.(author, logged, local);
     }
   }

@@ -134,6 +134,28 @@ describe.for(["reconnect", "reload"] as const)("after a %s", (resumption) => {
     expect(sam.document.getRejections()).toMatchObject([{ code: "partly_saved", deltas: [decision] }]);
   });
 
+  it.for([
+    ["accept", "[|The fee is 200 euros. ]Signed", "[200|350]", "The fee is 350 euros. Signed"],
+    ["accept", "[30 days|60 weeks]", "[weeks|months]", "within 60 months."],
+    ["reject", "[ Except for delay.|]", "[delay|war]", "days.war\n"],
+  ] as const)("keeps a former editor's deletion in the text of a suggestion: %s %s", async (parameters) => {
+    const [decision, suggestion, change, expectedText] = parameters;
+    const scenario = await Scenario.open(CONTRACT);
+    const sam = new Browser(scenario);
+    sam.role = "editor";
+    void scenario.alice.suggest(parseEdit(CONTRACT, suggestion));
+    (await sam.openTab()).disconnect();
+    sam.document[`${decision}Suggestions`]();
+    void sam.document.submit(parseEdit(sam.document.getText(), change));
+    sam.role = "suggester";
+
+    await sam[resumption]();
+
+    expect(describeSuggestions(scenario.carol)).toContain(change.slice(1, -1));
+    scenario.carol.acceptSuggestions();
+    expect(scenario.carol.getText()).toContain(expectedText);
+  });
+
   it("returns the part of a format that another user has suggested meanwhile", async () => {
     const scenario = await Scenario.open(CONTRACT);
     const sam = new Browser(scenario);
@@ -239,6 +261,19 @@ it.for([
   expect(sam.document.getRejections()).toMatchObject(rejections);
 });
 
+it("returns a deletion that a copied profile's resubmission lacks", async () => {
+  const { scenario, sam } = await prepareRefusal();
+  await scenario.settle();
+  const copiedStore = sam.store.copyProfile();
+  sam.suggest("shall [not |]");
+  await new Browser(scenario).openTab(copiedStore);
+
+  await sam.reconnect();
+
+  expect(describeSuggestions(scenario.carol)).toEqual(["x|"]);
+  expect(sam.document.getRejections()).toMatchObject([{ code: "partly_saved" }]);
+});
+
 it("keeps a record while the open document is behind it, and then resubmits its edits", async () => {
   const scenario = await Scenario.open(CONTRACT);
   const sam = new Browser(scenario);
@@ -322,6 +357,24 @@ describe("a record that the SDK of 0.5.0 could not recover", () => {
       expectedSuggestions,
     ]);
     expect([document.status, sam.store.getStoredEdits(), document.getRejections()]).toEqual(["saved", [], []]);
+  });
+
+  it.for([
+    ["formatted insertion", "at another index", "[|No taxes. ]Pay"],
+    ["formatted insertion", "under another suggestion ID", "[|Nobody pays taxes. ]Signed"],
+    ["former editor", "at other indexes", "[30|60, No taxes. ]"],
+    ["former editor", "without the deletion", "30[|60 days.\nNo taxes. ]"],
+  ] as const)("saves the case %j after a later session has suggested its letters %s", async ([name, , change]) => {
+    const { scenario, sam } = await restoreFixture(fixtures[name]!);
+    const laterSession = await new Browser(scenario).openTab();
+    void laterSession.suggest(parseEdit(laterSession.getText(), change));
+    await scenario.settle();
+    const countLetters = () => scenario.carol.getText().split("x").length - 1;
+    const expectedCount = countLetters() + 1;
+
+    const document = await sam.openTab();
+
+    expect([countLetters(), document.getRejections()]).toEqual([expectedCount, []]);
   });
 
   it("returns, and does not repeat, what its tab has resubmitted under a random client ID", async () => {
