@@ -6,4 +6,4 @@
 
 **Fix.** A deletion is accepted once all parts so far are applied, and the next restore of that document deletes the partial copies of others. The first part repeats the head of a held or frozen document, so that `DELETE` respects both. An expiry by time was rejected: a command that was only paused would then complete a document without its first parts.
 
-**Test.** `deletionErasesPartialRestoreAndRefusesItsLaterParts` and `requestForPartialRestoreKeepsCompleteDocument` in `RestorationTest`.
+**Test.** `deletionErasesPartialRestoreAndRefusesItsLaterParts` and `requestForPartialRestoreKeepsCompleteDocument` in `RestorationTest`, and `BackupTest.restoreOfDocumentDeletesPartialCopyOfAnotherVersion`.

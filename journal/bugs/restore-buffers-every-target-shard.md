@@ -6,4 +6,4 @@
 
 **Fix.** Batches are by owner, and a thread keeps at most 4 MiB in all. A limit alone would have sent about one document per request.
 
-**Test.** The tester's scenario, `restore-buffers-every-target-shard`.
+**Test.** `BackupTest.restoresTwiceTheHeapIntoManyMoreShards`, after the tester's scenario.

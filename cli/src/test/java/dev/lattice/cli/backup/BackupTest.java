@@ -144,6 +144,54 @@ class BackupTest {
         }
     }
 
+    @Test
+    void restoresTwiceTheHeapIntoManyMoreShards() throws Exception {
+        String backup = directory.resolve("backup").toString();
+        var random = new Random(1);
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1);
+                var target = new TestCluster(directory.resolve("target"), 1, 250)) {
+            for (int index = 0; index < 640; index++) {
+                source.createDocument(
+                        "contract-" + index, "{\"text\":\"%s\"}".formatted(createRandomText(random, 200_000)));
+            }
+            source.runAdmin("backup", backup, "--max-rate", "1000").assertSuccess("Backed up 640 documents");
+
+            runWithSmallHeap(target, "restore", backup).assertSuccess("Restored 640 documents");
+        }
+    }
+
+    @Test
+    void restoreOfDocumentDeletesPartialCopyOfAnotherVersion() throws Exception {
+        String earlierBackup = directory.resolve("earlier").toString();
+        String laterBackup = directory.resolve("later").toString();
+        var random = new Random(1);
+        try (var cluster = new TestCluster(directory.resolve("cluster"), 1, 1)) {
+            cluster.createDocument("contract", "{}");
+            for (int edit = 1; edit <= 9; edit++) {
+                String insert = "[{\"insert\":\"%s\"}]".formatted(createRandomText(random, 450_000));
+                assertThat(cluster.submitEdit("contract", "a", edit, edit, insert)
+                                .status())
+                        .isEqualTo(200);
+                if (edit >= 8) {
+                    cluster.runAdmin("backup", edit == 8 ? earlierBackup : laterBackup)
+                            .assertSuccess("Backed up");
+                }
+            }
+            killRestore(cluster, "contract-restored-9", earlierBackup, "--document", "contract", "--max-rate", "0.1");
+
+            cluster.runAdmin("restore", laterBackup, "--document", "contract")
+                    .assertSuccess("Deleted the partial copy contract-restored-9");
+
+            cluster.runAdmin("verify").assertSuccess("0 problems");
+        }
+    }
+
+    private static String createRandomText(Random random, int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        random.nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
     private static CommandResult runWithSmallHeap(TestCluster cluster, String... arguments) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -337,31 +385,34 @@ class BackupTest {
 
     /** Kills a slow restore between two parts of the large document. */
     private static void interruptRestore(TestCluster target, String backup) throws Exception {
+        killRestore(target, "large", backup, "--max-rate", "0.02");
+        target.runAdmin("status").assertFailure("The cluster's restore is incomplete");
+        target.runAdmin("backup", backup + "-2").assertFailure("The cluster's restore is incomplete");
+    }
+
+    /** Starts {@code admin restore ARGUMENTS}, and kills it once it has written a part of {@code documentId}. */
+    private static void killRestore(TestCluster target, String documentId, String... arguments) throws Exception {
+        String problem = "Document " + documentId + ": its restore is incomplete";
         List<String> command = new ArrayList<>(JavaLauncher.createCommand(List.of("tool")));
         command.remove(command.size() - 1);
         command.addAll(List.of(
                 "admin",
                 "restore",
-                backup,
-                "--max-rate",
-                "0.02",
                 "--data-dir",
                 target.getCluster().getDataDirectory().toString()));
+        command.addAll(List.of(arguments));
         Process restore = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
-            while (restore.isAlive()
-                    && !target.runAdmin("verify").output().contains("Document large: its restore is incomplete")) {
+            while (restore.isAlive() && !target.runAdmin("verify").output().contains(problem)) {
                 Thread.sleep(100);
             }
         } finally {
             restore.destroyForcibly().waitFor();
         }
-        target.runAdmin("verify").assertFailure("Document large: its restore is incomplete");
-        target.runAdmin("status").assertFailure("The cluster's restore is incomplete");
-        target.runAdmin("backup", backup + "-2").assertFailure("The cluster's restore is incomplete");
+        target.runAdmin("verify").assertFailure(problem);
     }
 
     private static void assertRestoredPrefix(TestCluster source, TestCluster target, String documentId, long minSeq)
