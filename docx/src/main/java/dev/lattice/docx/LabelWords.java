@@ -1,13 +1,14 @@
 package dev.lattice.docx;
 
 import dev.lattice.docx.xml.Element;
-import java.util.ArrayList;
+import dev.lattice.docx.xml.ElementWriter;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Separates the words of list labels, such as "Fallback %1", from the part {@code numbering}, since they are deleted with their list. */
 public final class LabelWords {
@@ -17,33 +18,41 @@ public final class LabelWords {
     private LabelWords() {}
 
     /**
-     * Returns, for each list with words in a label, its {@code abstractNum} and then its {@code num} elements. A list that is
-     * linked to a style is left out: it belongs to that style's definition, which no edit deletes.
+     * Returns the {@code abstractNum} and {@code num} elements that have words in a label.
+     *
+     * @param permanentParts the styles and the headers. The lists that they use are left out, since no edit of a line deletes those
      */
-    public static List<List<Element>> listDefinitionsWithWords(Element numbering) {
-        Map<String, List<Element>> lists = new LinkedHashMap<>();
-        for (Element list : numbering.getChildren("abstractNum")) {
-            lists.put(list.getAttribute("abstractNumId"), new ArrayList<>(List.of(list)));
-        }
-        for (Element number : numbering.getChildren("num")) {
-            lists.getOrDefault(number.getChild("abstractNumId").getValue(), new ArrayList<>())
-                    .add(number);
-        }
-        return lists.values().stream()
-                .filter(list -> Stream.of("pStyle", "styleLink", "numStyleLink").noneMatch(list.get(0)::hasDescendant))
-                .filter(list -> list.stream()
-                        .anyMatch(definition -> !removeWords(definition).equals(definition)))
+    public static List<Element> listDefinitionsWithWords(Element numbering, List<Element> permanentParts) {
+        Set<String> numberIds = new HashSet<>();
+        permanentParts.forEach(part -> collectNumberIds(part, numberIds));
+        Set<String> abstractIds = numbering.getChildren("num").stream()
+                .filter(number -> numberIds.contains(number.getAttribute("numId")))
+                .map(number -> number.getChild("abstractNumId").getValue())
+                .collect(Collectors.toSet());
+        return numbering.children().stream()
+                .filter(definition -> definition.name().equals("num")
+                        ? !numberIds.contains(definition.getAttribute("numId"))
+                        : !abstractIds.contains(definition.getAttribute("abstractNumId")))
+                .filter(definition -> !removeWords(definition).equals(definition))
                 .toList();
     }
 
-    /** @param lists some of the result of {@link #listDefinitionsWithWords} */
-    public static Element removeWords(Element numbering, List<List<Element>> lists) {
+    /** Returns the {@code numId} of a {@code num}, or the ID of the counter of an {@code abstractNum}. */
+    public static String getListId(Element definition) {
+        return definition.name().equals("num") ? definition.getAttribute("numId") : ElementWriter.computeId(definition);
+    }
+
+    /** @param definitions some of the result of {@link #listDefinitionsWithWords} */
+    public static Element removeWords(Element numbering, List<Element> definitions) {
         return replaceDefinitions(
-                numbering,
-                lists.stream()
-                        .flatMap(List::stream)
-                        .map(LabelWords::removeWords)
-                        .toList());
+                numbering, definitions.stream().map(LabelWords::removeWords).toList());
+    }
+
+    private static void collectNumberIds(Element element, Set<String> numberIds) {
+        if (element.name().equals("numId")) {
+            numberIds.add(element.getValue());
+        }
+        element.children().forEach(child -> collectNumberIds(child, numberIds));
     }
 
     /** Returns {@code numbering} with {@code definitions} instead of those that have their IDs. */

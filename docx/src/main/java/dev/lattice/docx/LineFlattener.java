@@ -98,7 +98,9 @@ final class LineFlattener {
                                 inline instanceof Inline.Run run ? run.text().length() : 1)
                         .sum();
         Map<String, String> state = Map.of("line", Integer.toString(firstLine), "length", Long.toString(length));
-        String id = box.drawing().isPresent() ? template.addEntry(state, box.drawing()) : "";
+        String id = box.drawing().isPresent()
+                ? template.addEntry(state, Descriptions.removeDescriptions(box.drawing()))
+                : "";
         boxLines.forEach(line -> line.boxId = id);
     }
 

@@ -104,7 +104,7 @@ final class RunMapper {
                     "contents",
                     contentsInstruction);
             if (label != null && !hasLiteralLabel) {
-                state = template.addNumberingId(state, label.label().getList().counterId());
+                state = template.addNumberingIds(state, label.label().getList());
             }
             line.attributes =
                     line.attributes.with("style", template.addEntry(state, line.paragraph.properties(), base));
@@ -139,18 +139,11 @@ final class RunMapper {
         return image.drawing().isPresent()
                 ? attributes.with(
                         "runStyle",
-                        template.addEntry(Map.of(), image.format().properties(), removeDescriptions(image.drawing())))
+                        template.addEntry(
+                                Map.of(),
+                                image.format().properties(),
+                                Descriptions.removeDescriptions(image.drawing())))
                 : attributes;
-    }
-
-    /** The attribute {@code alt} has the description, and is deleted with its image. */
-    private static Element removeDescriptions(Element drawing) {
-        return drawing.replaceAll(element ->
-                element.name().equals("other:docPr") || element.name().equals("other:cNvPr")
-                        ? element.withAttribute("name", "Picture")
-                                .withAttribute("descr", "")
-                                .withAttribute("title", "")
-                        : element);
     }
 
     private Attributes mapFormat(DraftLine line, Element base, RunFormat format, @Nullable String target) {

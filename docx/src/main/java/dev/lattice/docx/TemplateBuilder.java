@@ -4,6 +4,7 @@ import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.ElementWriter;
 import dev.lattice.docx.xml.Namespaces;
 import dev.lattice.docx.xml.XmlWriter;
+import dev.lattice.protocol.content.ListDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,16 +14,22 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the {@link Template} of an import. */
 final class TemplateBuilder {
     /** An entry with one of these has text of the file, or the ID of an encrypted element. */
-    private static final List<String> TEXT_ATTRIBUTES = List.of("box", "field", "numbering", "target");
+    private static final List<String> TEXT_ATTRIBUTES = List.of("box", "numbering");
+
+    /** The target, type and result of a page reference, or of a link, whose bookmark Word has named. A long contract has thousands. */
+    private static final Pattern PLAIN_REFERENCE = Pattern.compile("(_[A-Za-z]{3}\\d+)?\\|(PAGEREF)?\\|[\\divxlc]*");
 
     private static final List<String> TEXT_ELEMENTS =
             List.of("tblCaption", "tblDescription", "txbxContent", "headerReference", "footerReference");
@@ -34,7 +41,7 @@ final class TemplateBuilder {
     private final Set<String> encryptedIds = new LinkedHashSet<>();
     /** The IDs of the encrypted headers and footers, by those of the file. */
     private final Map<String, String> headerIds = new HashMap<>();
-    /** The IDs of the entries with list definitions, by their counters' IDs. */
+    /** The IDs of the encrypted list definitions, by {@link LabelWords#getListId}. */
     private final Map<String, String> numberingIds = new HashMap<>();
 
     /** @param salt that of {@link EntryCipher#deriveId}, or null to encrypt nothing */
@@ -42,16 +49,13 @@ final class TemplateBuilder {
         this.meter = meter;
         this.salt = salt;
         // No edit deletes the last section.
-        Set<String> lastHeaderIds = parts.stream()
-                .filter(part -> part.name().equals("sectPr"))
-                .flatMap(section -> section.children().stream())
-                .map(reference -> reference.getAttribute("r:id"))
-                .collect(Collectors.toSet());
+        Element root = Element.create("template", Map.of(), parts);
+        List<String> lastHeaderIds = Headers.listDisplayedIds(root.getChild("sectPr"), root.getChild("settings"));
         for (Element part : parts) {
             if (salt != null && part.name().equals("part") && !lastHeaderIds.contains(part.getAttribute("id"))) {
                 headerIds.put(part.getAttribute("id"), addEncrypted(salt, part));
             } else {
-                children.add(salt != null && part.name().equals("numbering") ? encryptLabels(salt, part) : part);
+                children.add(salt != null && part.name().equals("numbering") ? encryptLabels(salt, root) : part);
             }
         }
     }
@@ -69,10 +73,16 @@ final class TemplateBuilder {
         });
     }
 
-    /** Returns {@code attributes} with the ID that decrypts the labels of the list with {@code counterId}, if it has one. */
-    Map<String, String> addNumberingId(Map<String, String> attributes, String counterId) {
+    /** Returns {@code attributes} with the IDs that decrypt the labels of {@code list}, if it has any. */
+    Map<String, String> addNumberingIds(Map<String, String> attributes, ListDefinition list) {
+        String keys = Stream.of(list.counterId(), list.instanceId())
+                .map(numberingIds::get)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(" "));
         Map<String, String> result = new HashMap<>(attributes);
-        Optional.ofNullable(numberingIds.get(counterId)).ifPresent(id -> result.put("numbering", id));
+        if (!keys.isEmpty()) {
+            result.put("numbering", keys);
+        }
         return result;
     }
 
@@ -82,7 +92,7 @@ final class TemplateBuilder {
         if (root.estimateBytes() > Template.MAX_MEMORY_BYTES) {
             return Optional.empty();
         }
-        String value = Base64.getEncoder().encodeToString(encodeElement(root));
+        String value = Base64.getEncoder().encodeToString(encodeElement(root, Namespaces.DECLARATIONS));
         meter.addBytes(root.estimateBytes());
         Template template = Template.parseValue(value, byteCount -> meter.checkCaller());
         boolean isReadable = !template.isEmpty()
@@ -91,7 +101,10 @@ final class TemplateBuilder {
     }
 
     private static boolean hasText(Element entry) {
-        return TEXT_ATTRIBUTES.stream()
+        String reference = String.join(
+                "|", entry.getAttribute("target"), entry.getAttribute("field"), entry.getAttribute("result"));
+        return !PLAIN_REFERENCE.matcher(reference).matches()
+                || TEXT_ATTRIBUTES.stream()
                         .anyMatch(name -> !entry.getAttribute(name).isEmpty())
                 || TEXT_ELEMENTS.stream().anyMatch(entry::hasDescendant);
     }
@@ -101,20 +114,19 @@ final class TemplateBuilder {
         return id == null ? element : element.withAttribute("r:id", id);
     }
 
-    /** Returns {@code numbering} without the words of its labels. */
-    private Element encryptLabels(byte[] salt, Element numbering) {
-        List<List<Element>> lists = LabelWords.listDefinitionsWithWords(numbering);
-        for (List<Element> definitions : lists) {
-            numberingIds.put(
-                    ElementWriter.computeId(definitions.get(0)),
-                    addEncrypted(salt, Element.create("entry", Map.of(), definitions)));
-        }
-        return LabelWords.removeWords(numbering, lists);
+    /** Returns the part {@code numbering} of {@code root} without the words of its labels. */
+    private Element encryptLabels(byte[] salt, Element root) {
+        Element numbering = root.getChild("numbering");
+        List<Element> definitions = LabelWords.listDefinitionsWithWords(
+                numbering, root.removeChildren(numbering::equals).children());
+        definitions.forEach(
+                definition -> numberingIds.put(LabelWords.getListId(definition), addEncrypted(salt, definition)));
+        return LabelWords.removeWords(numbering, definitions);
     }
 
     /** Returns the ID that decrypts {@code element}. */
     private String addEncrypted(byte[] salt, Element element) {
-        byte[] plaintext = encodeElement(element);
+        byte[] plaintext = encodeElement(element, "");
         String id = EntryCipher.deriveId(salt, plaintext);
         if (encryptedIds.add(id)) {
             String data = Base64.getEncoder().encodeToString(EntryCipher.applyCipher(id, plaintext));
@@ -126,11 +138,10 @@ final class TemplateBuilder {
         return id;
     }
 
-    private static byte[] encodeElement(Element element) {
+    private static byte[] encodeElement(Element element, String declarations) {
         var bytes = new ByteArrayOutputStream();
         try (var output = new DeflaterOutputStream(bytes)) {
-            XmlWriter.writeFragment(
-                    output, xml -> ElementWriter.writeElement(xml, element, Namespaces.DECLARATIONS, id -> true));
+            XmlWriter.writeFragment(output, xml -> ElementWriter.writeElement(xml, element, declarations, id -> true));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -8,6 +8,7 @@ import static dev.lattice.docx.TestFile.createRun;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.docx.compare.DraftComparison;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
@@ -18,12 +19,15 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
@@ -56,7 +60,8 @@ class DeletedTextTest {
                             + "</tc></tr></tbl>"),
             new Part(
                     "Plantedbox",
-                    "<p><r><pict><v:shape alt='Plantedbox'><v:textbox><txbxContent>" + createParagraph("", "Note")
+                    "<p><r><pict><v:shape alt='Planteddescription'><v:textbox><txbxContent>"
+                            + createParagraph("", "Plantedbox")
                             + "</txbxContent></v:textbox></v:shape></pict></r></p>"),
             new Part("Plantedlabel", createParagraph("<numPr><numId @val='1'/></numPr>", "Item")),
             new Part("Plantedfield", "<p>" + createField("NUMPAGES \\* Plantedfield", createRun("4")) + "</p>"),
@@ -162,6 +167,73 @@ class DeletedTextTest {
             assertThat(findPlantedWords(inflateTemplate(content) + TestFile.exportEntries(content)))
                     .hasSize(firstPage.isEmpty() ? 0 : 1);
         }
+    }
+
+    @Test
+    void encryptsFirstPageHeaderThatTheLastSectionOnlyInherits() throws IOException {
+        String cover = "<sectPr><headerReference @type='first' r:id='header'/><titlePg/></sectPr>";
+        Delta content = importEncrypted(
+                new TestFile(createParagraph(cover, "Cover") + createParagraph("", "Terms") + "<sectPr/>")
+                        .withPart("header", createParagraph("", "Plantedheader")));
+
+        assertThat(findPlantedWords(inflateTemplate(content))).isEmpty();
+        assertThat(findPlantedWords(TestFile.exportEntries(content).toString())).containsExactly("Plantedheader");
+    }
+
+    @Test
+    void exportHasTheLabelsOfHeadersAndOfRemainingOverrides() throws IOException {
+        String override = "<num @numId='%d'><abstractNumId @val='1'/><lvlOverride @ilvl='0'>%s</lvlOverride></num>";
+        String numbering = createList(1, createLevel(0, "decimal", "%1.", ""))
+                + createList(2, createLevel(0, "decimal", "Plantedheader %1", ""))
+                + override.formatted(3, createLevel(0, "decimal", "Planteddeleted %1", ""))
+                + override.formatted(4, createLevel(0, "decimal", "Plantedkept %1", ""));
+        String item = "<numPr><numId @val='%d'/></numPr>";
+        Delta content = importEncrypted(new TestFile(createParagraph(item.formatted(3), "A")
+                        + createParagraph(item.formatted(4), "B")
+                        + HEADER_SECTION)
+                .withPart("numbering", numbering)
+                .withPart("header", createParagraph(item.formatted(2), "Fees")));
+        Delta shared = content.compose(Delta.builder().delete(2).build());
+
+        assertThat(findPlantedWords(inflateTemplate(shared) + TestFile.exportEntries(shared)))
+                .containsExactly("Plantedheader", "Plantedkept");
+    }
+
+    @Test
+    void keepsTemplateWithThousandsOfEncryptedEntries() {
+        String fields = IntStream.range(0, 10_000)
+                .mapToObj(index -> "<p>" + createField("NUMPAGES", createRun("Page " + index)) + "</p>")
+                .collect(Collectors.joining());
+        Delta content = importEncrypted(
+                new TestFile(fields + HEADER_SECTION).withPart("header", createParagraph("", "Plantedheader")));
+
+        assertThat(TestFile.exportEntries(content).toString()).contains("Plantedheader", "NUMPAGES");
+    }
+
+    @Test
+    void tableThatAReturnedDraftMovesKeepsItsEncryptedEntry() {
+        String table = PARTS.get(2).xml;
+        String clauses = createParagraph("", "One") + createParagraph("", "Two") + createParagraph("", "Three");
+        String end = createParagraph("", "End");
+        Delta sent = importEncrypted(new TestFile(table + clauses + end));
+        Delta returned = TestFile.decodeContent(new TestFile(clauses + table + end).importFile());
+
+        Delta edit = DraftComparison.compareDrafts(
+                        sent,
+                        returned,
+                        new DraftComparison.Options("r", Map.of(), author -> author),
+                        byteCount -> {},
+                        new Omissions())
+                .edit();
+
+        assertThat(TestFile.exportEntries(sent.compose(edit))
+                        .toString()
+                        .split("Plantedcaption", -1))
+                .hasSize(3);
+    }
+
+    private static Delta importEncrypted(TestFile file) {
+        return TestFile.decodeContent(DocxImport.convertFile(file.toBytes(), true, byteCount -> {}));
     }
 
     private static TestFile createFile(List<Part> parts) {

@@ -44,6 +44,8 @@ final class Alignment {
     private final TextMatcher matcher;
     private final Map<List<String>, String> learnedValues = new HashMap<>();
 
+    /** The sent IDs of encrypted entries, by those that equal entries of the returned draft have. */
+    private final Map<String, String> encryptedIds = new HashMap<>();
     /** The sent IDs of tables, rows and columns, by the keys of {@link #listCellKeys}. */
     private final Map<String, String> cellIds = new HashMap<>();
 
@@ -61,6 +63,9 @@ final class Alignment {
         this.sent = sent;
         this.returned = returned;
         this.idPrefix = idPrefix;
+        for (String key : List.of("style", "runStyle", "cellStyle")) {
+            encryptedIds.putAll(sent.template.mapEncryptedIds(sent.content.getComponents(), key));
+        }
         sentIndexes = new int[returned.text.length()];
         Arrays.fill(sentIndexes, NO_MATCH);
         matcher = new TextMatcher(sent, returned, sentIndexes, meter);
@@ -95,7 +100,8 @@ final class Alignment {
             if (key.startsWith(Layout.BOOKMARK_PREFIX)) {
                 result = result.without(key);
             } else if (LEARNED_KEYS.contains(key)) {
-                String learned = learnedValues.getOrDefault(List.of(key, value), value);
+                String learned =
+                        learnedValues.getOrDefault(List.of(key, value), encryptedIds.getOrDefault(value, value));
                 result = result.withValue(key, learned.isEmpty() ? null : learned);
             } else if (List.of("note", "footnote", "endnote").contains(key)) {
                 result = result.with(key, noteIds.getOrDefault(value, idPrefix + value));

@@ -33,6 +33,7 @@ final class Draft {
             boolean isInLastColumn,
             String styleId) {}
 
+    final Delta content;
     final String text;
     final Attributes[] attributes;
     final Layout layout;
@@ -48,6 +49,7 @@ final class Draft {
 
     Draft(Delta content, MemoryMeter meter) {
         meter.addBytes((long) BYTES_PER_CHARACTER * content.getInsertedLength());
+        this.content = content;
         text = content.getInsertedText();
         attributes = new Attributes[text.length()];
         int index = 0;

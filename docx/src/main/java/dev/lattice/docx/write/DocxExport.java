@@ -108,7 +108,13 @@ public final class DocxExport {
                     new Relationships(context.imagePaths),
                     context.comments::writeExtensions);
         }
-        addPart("numbering", "numbering", new Relationships(context.imagePaths), context.lists::writeNumbering);
+        List<Element> permanentParts = new ArrayList<>(context.headers.values());
+        permanentParts.add(context.styles.getRoot());
+        addPart(
+                "numbering",
+                "numbering",
+                new Relationships(context.imagePaths),
+                xml -> context.lists.writeNumbering(xml, permanentParts));
     }
 
     private BlockWriter createBlockWriter(XmlWriter xml, Relationships relationships, NoteWriter notes, int partIndex) {

@@ -50,7 +50,7 @@ final class NumberingWriter {
     private final Map<CounterKey, AbstractList> abstractLists = new LinkedHashMap<>();
     private final Map<ListKey, Integer> addedIds = new LinkedHashMap<>();
     private final TreeMap<Integer, Integer> restartCountsByLine = new TreeMap<>(Map.of(-1, 0));
-    private final Set<String> usedCounterIds = new HashSet<>();
+    private final Set<String> usedListIds = new HashSet<>();
     private boolean hasDefaultClause;
     private int lastId;
 
@@ -87,7 +87,8 @@ final class NumberingWriter {
         Label label = line.label();
         if (label != null) {
             ListKey key = createKey(line, label);
-            usedCounterIds.add(key.list.counterId());
+            usedListIds.add(key.list.counterId());
+            usedListIds.add(Integer.toString(templateIds.getOrDefault(key.list, 0)));
             if (key.fixedLevel >= 0 || !templateIds.containsKey(key.list)) {
                 abstractLists.computeIfAbsent(
                         new CounterKey(key.list.counterId(), key.restartCount),
@@ -116,12 +117,13 @@ final class NumberingWriter {
                 label.getList(), restartCount, isFixed ? label.getLevelIndex() : -1, isFixed ? label.getText() : "");
     }
 
-    void writeNumbering(XmlWriter xml) {
+    /** @param permanentParts the styles and the headers, which may use lists too */
+    void writeNumbering(XmlWriter xml, List<Element> permanentParts) {
         xml.appendMarkup("<w:numbering" + Namespaces.DECLARATIONS + ">");
         Element root = LabelWords.removeWords(
                 templateRoot,
-                LabelWords.listDefinitionsWithWords(templateRoot).stream()
-                        .filter(definitions -> !usedCounterIds.contains(ElementWriter.computeId(definitions.get(0))))
+                LabelWords.listDefinitionsWithWords(templateRoot, permanentParts).stream()
+                        .filter(definition -> !usedListIds.contains(LabelWords.getListId(definition)))
                         .toList());
         root.getChildren("abstractNum").forEach(list -> ElementWriter.writeElement(xml, list));
         abstractLists.values().stream()

@@ -1,5 +1,6 @@
 package dev.lattice.docx.write;
 
+import dev.lattice.docx.Descriptions;
 import dev.lattice.docx.Template;
 import dev.lattice.docx.xml.Element;
 import dev.lattice.docx.xml.ElementWriter;
@@ -75,7 +76,8 @@ final class TextBoxes {
         return markups.computeIfAbsent(id, key -> {
             String drawingId = Integer.toString(drawingIds.getOrDefault(id, FIRST_DRAWING_ID));
             Element entry = template.getEntry(id);
-            Element drawing = entry.getChild(entry.getChild("pict").isPresent() ? "pict" : "drawing")
+            Element drawing = Descriptions.removeDescriptions(
+                            entry.getChild(entry.getChild("pict").isPresent() ? "pict" : "drawing"))
                     .replaceAll(element ->
                             element.name().equals("other:docPr") ? element.withAttribute("id", drawingId) : element);
             return List.of(XmlWriter.formatFragment(xml -> ElementWriter.writeElement(xml, drawing))
