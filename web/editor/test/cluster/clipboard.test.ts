@@ -198,13 +198,15 @@ test("pasted and remote markup stays text, without the Content-Security-Policy's
 
 test("a paste over the size limit gives one error, and editing continues", async ({ scenario }) => {
   const { editor } = await scenario.start("ab\n");
+  // An open whose handshake takes over 250 ms also tries another gateway.
+  const openSocketCount = editor.connectedHosts.length;
 
   await editor.paste({ "text/plain": "x".repeat(5_000_000) });
   await editor.type("X");
 
   await scenario.expectConvergence(editor, "Xab\n");
   expect(await editor.page.getByRole("alert").allTextContents()).toEqual([expect.stringContaining("was not made")]);
-  expect(editor.connectedHosts).toHaveLength(1);
+  expect(editor.connectedHosts).toHaveLength(openSocketCount);
 });
 
 test("a paste during a composition follows the composed text, and omits tracked deletions", async ({ scenario }) => {

@@ -226,9 +226,7 @@ class DeletedTextTest {
                         new Omissions())
                 .edit();
 
-        assertThat(TestFile.exportEntries(sent.compose(edit))
-                        .toString()
-                        .split("Plantedcaption", -1))
+        assertThat(TestFile.exportEntries(sent.compose(edit)).toString().split("Plantedcaption", -1))
                 .hasSize(3);
     }
 
