@@ -82,6 +82,7 @@ final class EditChecker {
                 + 200 * touches.getTouchCount()
                 + 200L * (disputes.runs.getRunCount() + disputes.endedFaults.runs.getRunCount())
                 + 100L * window.removals.getRunCount()
+                + 100 * window.extraDeletedRunCount
                 + 48 * touches.getTouchedRunCount();
     }
 

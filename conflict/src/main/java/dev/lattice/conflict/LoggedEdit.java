@@ -42,8 +42,8 @@ public record LoggedEdit(
     }
 
     /**
-     * Returns the heap that the entry takes in a window, apart from its touches. Deleted and formatted text counts, because a {@link
-     * Removal} keeps the version that had it.
+     * Returns the heap that the entry takes in a window, apart from its touches. Deleted text counts, because a {@link
+     * Removal} keeps a copy, and formatted text, because it makes the content differ from the window's base.
      */
     long estimateWindowBytes() {
         long deletedLength = (long) delta.getInsertedLength() - delta.getLengthChange();
@@ -51,6 +51,7 @@ public record LoggedEdit(
         return 1200
                 + 250L * Math.max(0, delta.getComponentCount() - 3)
                 + 4L * delta.getInsertedLength()
+                + 2 * delta.getFormatBytes()
                 + 2 * (deletedLength + delta.getFormattedLength());
     }
 

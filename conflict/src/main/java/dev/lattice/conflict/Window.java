@@ -55,6 +55,9 @@ final class Window {
     private long rebuiltSeq;
     private long maxUnitCount;
 
+    /** The runs of all {@link DeletedText}, apart from the first of each. */
+    long extraDeletedRunCount;
+
     /** {@code content} is version {@code baseSeq}, and follows the head from now on. */
     Window(long baseSeq, Document content, WorkCounter work) {
         this.baseSeq = baseSeq;
@@ -200,7 +203,10 @@ final class Window {
     }
 
     private void recordRemoval(Edit edit, Change change) {
-        var deleted = Removal.captureContent(content, change.index(), change.getEndIndex());
+        var deleted = new DeletedText(content.getSlice(change.index(), change.getEndIndex()), change.index());
+        // The estimate of an entry has room for one run of each deletion.
+        extraDeletedRunCount += deleted.getRunCount() - 1;
+        work.addUnits(deleted.getRunCount() - 1L);
         long successorId =
                 head.slice(change.getEndIndex(), change.getEndIndex() + 1).getFirstId();
         int[] index = {change.index()};

@@ -2,7 +2,9 @@ package dev.lattice.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Declaration;
 import dev.lattice.protocol.Declaration.Address;
@@ -127,6 +129,37 @@ class DetectorLimitsTest {
         }
 
         assertThat(ScheduleTest.describeConflicts(detector)).containsExactly("7 [4, 7) [alice] []");
+    }
+
+    @Test
+    void countsTheImagesOfItsWindow() {
+        var log = new MemoryLog("Plan\n");
+        ConflictDetector detector = ConflictDetector.create(log, 1);
+        String image = "data:image/png;base64," + "QUJD".repeat(250_000);
+        Delta insert =
+                Delta.builder().insert("\uFFFC", Attributes.of("image", image)).build();
+
+        log.appendEdit("alice", insert, Declaration.createPlain(1, 1, null));
+        detector.advanceTo(log, 2);
+
+        assertThat(detector.estimateHeapBytes()).isGreaterThan(image.length());
+    }
+
+    @Test
+    void countsTheRunsOfDeletedText() {
+        int runCount = 20_000;
+        var log = new MemoryLog("ab".repeat(runCount / 2) + "\n");
+        DeltaBuilder formats = Delta.builder();
+        for (int index = 0; index < runCount / 2; index++) {
+            formats.retain(1).retain(1, Attributes.of("bold", true));
+        }
+        log.appendEdit("alice", formats.build(), Declaration.createPlain(1, 1, null));
+        ConflictDetector detector = ConflictDetector.create(log, 2);
+
+        log.appendEdit("alice", Delta.deleteAt(0, runCount), Declaration.createPlain(2, 2, null));
+        detector.advanceTo(log, 3);
+
+        assertThat(detector.estimateHeapBytes()).isGreaterThan(90L * runCount);
     }
 
     @Test
