@@ -4,7 +4,7 @@ import { readEditedRange } from "../delta/edited-range.js";
 import { getHunks, type Range } from "../delta/hunks.js";
 import { changesLines, computeLineFormatRepair, readChangedLines } from "../delta/line-format-repair.js";
 import { getRunText } from "../delta/runs.js";
-import type { PendingEdit, SyncState } from "../sync/sync-state.js";
+import type { SyncState } from "../sync/sync-state.js";
 import type { LocalCopy } from "./local-copy.js";
 
 export interface LineFormatResult {
@@ -29,8 +29,6 @@ export class LineFormatKeeper {
   #localEdits: Edit[] | null = null;
   /** The result of `changesLines` for pending edits. No transformation makes it true. */
   readonly #changesLinesByEdit = new WeakMap<Edit, boolean>();
-  /** The pending edits before `last` as one, in version `seq`. Typing changes only the last. */
-  #earlierEdits: { readonly edit: Edit; readonly last: PendingEdit; readonly seq: number } | null = null;
   /** While a repair with this user's choice is pending, it outranks another client's repair, which cannot know of it. */
   #lastChoiceClientSeq = 0;
   /** The last newline that this client has logged. `lineStart` follows it in the stored content. */
@@ -124,14 +122,8 @@ export class LineFormatKeeper {
 
   /** Returns the pending edits as one, or null if they neither split, join nor format lines. */
   #composeLineEdits(): Edit | null {
-    const { pendingEdits, seq } = this.#state;
-    const last = pendingEdits.at(-1);
-    if (last === undefined) return null;
-    if (this.#earlierEdits?.last !== last || this.#earlierEdits.seq !== seq) {
-      const edit = Edit.composeAll(pendingEdits.slice(0, -1).map((pendingEdit) => pendingEdit.edit));
-      this.#earlierEdits = { edit, last, seq };
-    }
-    const edit = this.#earlierEdits.edit.compose(last.edit);
+    if (this.#state.pendingEdits.length === 0) return null;
+    const edit = this.#copy.composePendingEdits();
     return changesLines(edit, this.#copy.getStoredContent().readRange) ? edit : null;
   }
 }

@@ -1,3 +1,4 @@
+import { CompositionCache } from "../delta/composition-cache.js";
 import type { Op } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
 import { readEditedRange } from "../delta/edited-range.js";
@@ -19,6 +20,7 @@ const MAX_LAYERED_LENGTH = 1000;
  */
 export class LocalCopy {
   readonly #state: SyncState;
+  readonly #composition = new CompositionCache();
   #rope = new Rope([]);
 
   constructor(state: SyncState) {
@@ -33,10 +35,14 @@ export class LocalCopy {
     const { pendingEdits } = this.#state;
     if (pendingEdits.length <= MAX_LAYER_COUNT || end - start <= MAX_LAYERED_LENGTH)
       return this.#readVersion(pendingEdits.length, start, end);
-    return readEditedRange(Edit.composeAll(pendingEdits.map(({ edit }) => edit)), this.readStoredRange, start, end);
+    return readEditedRange(this.composePendingEdits(), this.readStoredRange, start, end);
   };
 
   readonly readStoredRange: RangeReader = (start, end) => this.#rope.readRange(start, end);
+
+  composePendingEdits(): Edit {
+    return this.#composition.composeEdits(this.#state.pendingEdits.map(({ edit }) => edit));
+  }
 
   /** Returns the content without the pending edits. It is valid until the next entry. */
   getStoredContent(): Content {

@@ -2,7 +2,7 @@ import { Session } from "node:inspector/promises";
 import { afterAll, beforeAll, expect, it, vi } from "vitest";
 import { ClosingCall, ROUND_MILLIS } from "../../bench/closing-call.js";
 import { Delta } from "../../src/delta/delta.js";
-import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+import { advanceTime, createToken, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
 
 useFakeTimers();
@@ -66,6 +66,31 @@ it("does linear work for an edit of many words, its undo and its redo", async ()
     return takeBlockCount();
   };
   expect((await countBlocks(2000)) / (await countBlocks(500))).toBeLessThan(4 * MAX_GROWTH);
+});
+
+it("does no more work for a suggester's bold word behind 200 unsent ones than behind saved ones", async () => {
+  const cluster = new FakeCluster("The party shall pay the fee.\n".repeat(300));
+  const token = () => Promise.resolve(createToken({ user: "sam", role: "suggester" }));
+  const document = await cluster.openDocument({ token });
+  let index = 29 * 300 - 10;
+  const countBlocks = async (wordCount: number) => {
+    await takeBlockCount();
+    for (let count = 0; count < wordCount; count++, index -= 20) {
+      if (document.getText(index, index + 1) === "\n") index--;
+      void document.suggest(insertAt(index, "word "));
+      void document.suggest(new Delta().retain(index).retain(4, { bold: true }));
+    }
+    return takeBlockCount();
+  };
+  document.disconnect();
+  await countBlocks(200);
+  const unsentCount = await countBlocks(5);
+  expect(document.getPendingEdits().length).toBeGreaterThan(200);
+  document.reconnect();
+  await advanceTime(60_000);
+  expect(document.status).toBe("saved");
+  const savedCount = await countBlocks(5);
+  expect(unsentCount / savedCount).toBeLessThan(MAX_GROWTH);
 });
 
 it("recovers an Enter past an entry that spans the document without work for each character", async () => {
