@@ -1,7 +1,7 @@
 // An edit that moves to another client ID is declared on the current version, so its first outline no longer tells the owner
 // what transformation has removed from it. Its new declaration names those characters by address instead.
-import { type Edit, getOpLength } from "../delta/edit.js";
-import type { Range } from "../delta/hunks.js";
+import { Edit, getOpLength } from "../delta/edit.js";
+import { getHunks, type Range } from "../delta/hunks.js";
 import type { Address } from "../protocol/declaration-codec.js";
 import { endsInsertionOrDeletion, isSuggestedDeletion } from "../suggestions/marks.js";
 import { findPartitionIndex } from "../util/binary-search.js";
@@ -15,10 +15,13 @@ export interface LostChanges {
   readonly formats: readonly Address[];
   /**
    * In the content that the edit applies to now: the `markedRanges` of its declaration, and an empty range where a remote entry has
-   * deleted the neighbor of an insert, or text that the edit keeps by ending a suggestion. An address marks only text that returns.
+   * deleted text within `COLLISION_DISTANCE` of an insert, or text that the edit keeps by ending a suggestion. An address marks only text that returns.
    */
   readonly markedRanges: readonly Range[];
 }
+
+/** The owner compares three adjacent characters, so an insert collides with a deletion that one character separates from it. */
+const COLLISION_DISTANCE = 2;
 
 export const NO_LOST_CHANGES: LostChanges = { removals: [], formats: [], markedRanges: [] };
 
@@ -28,19 +31,25 @@ export function addLostChanges(changes: LostChanges, remote: LocatedEdit, pendin
   const ranges = [...changes.markedRanges];
   const removals: Address[] = [];
   const formats: Address[] = [];
-  if (edit.deletedLength > 0 && hasAdjacentExtent(edit, pending)) {
+  const extent = edit.deletedLength > 0 ? widenExtent(edit, COLLISION_DISTANCE - 1) : null;
+  if (extent !== null && hasAdjacentExtent(extent, pending)) {
     const readDeletedAddresses = createDeletionReader(remote);
     const addEmptyRange = (start: number) => {
       if (!ranges.some((range) => range.start === start)) ranges.push({ start, end: start });
     };
-    const window = pending.findWindow(edit).edit;
+    const window = pending.findWindow(extent).edit;
+    for (const { from, to, text } of getHunks(window)) {
+      // As a suggestion, a replacement has its insert at the other end.
+      const isNearDeletion = (index: number) =>
+        readDeletedAddresses(index - COLLISION_DISTANCE, index + COLLISION_DISTANCE).length > 0;
+      if (text !== "" && (isNearDeletion(from) || isNearDeletion(to))) addEmptyRange(from);
+    }
     let { index } = window;
     for (const op of window.ops) {
       const start = index;
-      if (op.insert === undefined) index += getOpLength(op);
-      if (op.insert !== undefined) {
-        if (readDeletedAddresses(start - 1, start + 1).length > 0) addEmptyRange(start);
-      } else if (op.delete !== undefined || op.attributes !== undefined) {
+      if (op.insert !== undefined) continue;
+      index += getOpLength(op);
+      if (op.delete !== undefined || op.attributes !== undefined) {
         const addresses = readDeletedAddresses(start, index);
         const keepsText = endsInsertionOrDeletion(op.attributes);
         const isRemoval = op.delete !== undefined || (isSuggestedDeletion(op.attributes) && !keepsText);
@@ -55,6 +64,12 @@ export function addLostChanges(changes: LostChanges, remote: LocatedEdit, pendin
     end: edit.transformPosition(end, start === end),
   }));
   return { removals: changes.removals.concat(removals), formats: changes.formats.concat(formats), markedRanges };
+}
+
+/** Returns an edit without ops that spans `edit` and `margin` code units on each side. */
+function widenExtent({ index, baseLength }: Edit, margin: number): Edit {
+  const start = Math.max(index - margin, 0);
+  return new Edit(start, [], index + baseLength + margin - start, 0, 0);
 }
 
 /** The returned function lists the addresses of what `edit` deletes in `[start, end)` of its base. */

@@ -349,6 +349,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.comments.handleSnapshot();
     this.#reportChange("snapshot", { edit: change, deletedAddresses: [] }, this.#state);
     this.#recordWriter?.prepareRecord();
+    this.#recovery?.handleSnapshot();
     this.#startRecovery();
     this.#loading?.handleContent(this.#recovery?.waitUntilSettled());
   }
@@ -367,6 +368,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     const change = this.#editor.applyRemoteEntry(logged, local);
     if (change !== local) void this.#recordWriter?.requestWrite();
     this.#participants?.handleEntry(author, logged);
+    if (author.user === this.user) this.#recovery?.handleEntry(author.clientId);
     this.#reportChange("remote", change, author);
   }
 

@@ -142,7 +142,7 @@ export class RecordSession implements SessionListener {
     // The repair's indexes do not include what a later revision has added.
     if (isEqual) this.#lineFormats?.handleOwnEntry(logged);
     else this.#lineFormats = undefined;
-    this.#listener.handleRecoveredEdit(acknowledged);
+    if (!this.session.isProbe) this.#listener.handleRecoveredEdit(acknowledged);
     // Typing joins only the last edit, so only its entry can be a later revision than the record's.
     const containsExpected = this.#isResubmitted ? containsInsertedText : containsEdit;
     if (!isEqual && !(isLast && containsExpected(logged, expected))) {

@@ -5,6 +5,7 @@ import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
 import { isReadOnlyRole } from "../roles.js";
 import type { Settings } from "../settings.js";
+import { parseClientId } from "../sync/resubmission.js";
 import type { Session } from "../sync/session.js";
 import type { Rejection, Role } from "../types.js";
 import { Deferred } from "../util/deferred.js";
@@ -36,8 +37,6 @@ export interface RecoveryListener extends RecordSessionListener {
 export class Recovery {
   /** For each record, the edits that were not in the log before this recovery. */
   readonly savedEdits: (readonly Edit[])[] = [];
-  /** Whether some edits stay in the store, because the token's role cannot edit. */
-  hasDeferredEdits = false;
   /** Whether the store has answered, failed or timed out. */
   hasScanned = false;
   readonly #platform: Platform;
@@ -52,6 +51,12 @@ export class Recovery {
   readonly #completions = new Set<Promise<LatticeError | null>>();
   /** The locks of finished records that could not be deleted, which a later scan would otherwise recover again. */
   readonly #heldLocks: RecordLock[] = [];
+  /** The keys of the records whose edits stay in the store, because the token's role cannot edit. */
+  readonly #deferredKeys = new Set<string>();
+  /** Those of the records that have been compared with the log since the last entry that may be theirs. */
+  readonly #probedKeys = new Set<string>();
+  /** Those of the records whose edits a probe has found in the log. */
+  readonly #loggedKeys = new Set<string>();
   /** A rejection that no caller of `waitUntilSaved` has been told of. */
   #unreportedError: LatticeError | null = null;
   #isDisconnected = false;
@@ -76,6 +81,22 @@ export class Recovery {
   /** Whether some edits are being sent. */
   get isActive(): boolean {
     return this.#completions.size > 0;
+  }
+
+  /** Whether some edits that the log lacks stay in the store, because the token's role cannot edit. */
+  get hasDeferredEdits(): boolean {
+    for (const key of this.#deferredKeys) if (!this.#loggedKeys.has(key)) return true;
+    return false;
+  }
+
+  /** Call with each remote entry of the open document. An edit that a closed tab has sent may be logged after its probe. */
+  handleEntry(clientId: string): void {
+    for (const key of this.#probedKeys) if (key.startsWith(parseClientId(clientId).root)) this.#probedKeys.delete(key);
+  }
+
+  /** Call when the open document has skipped entries. */
+  handleSnapshot(): void {
+    this.#probedKeys.clear();
   }
 
   /** Resolves when the records found so far are saved, rejected or deferred, with the first error, or null. */
@@ -127,7 +148,7 @@ export class Recovery {
       finishScan,
     );
     const previousStates = listStates();
-    if (outcome !== null) this.hasDeferredEdits = false;
+    if (outcome !== null) this.#deferredKeys.clear();
     for (const record of outcome?.result ?? []) void this.#recoverRecord(record);
     finishScan(previousStates);
     if (!this.#isClosed) this.#scanTimer.setDelay(SCAN_INTERVAL_MILLIS);
@@ -142,6 +163,7 @@ export class Recovery {
       // A later open with a role that can edit saves these edits and marks.
       if (record.edits.length + marks.length > 0 && isReadOnlyRole(this.#listener.role)) {
         this.#deferRecord(record);
+        void this.#probeRecord(record);
         return;
       }
       const storedRejections = record.rejections.map((rejection) =>
@@ -196,6 +218,22 @@ export class Recovery {
     }
   }
 
+  /** Finds out whether the log has all edits of `record`. It changes nothing, and so needs no lock, which would hide the record from other tabs. */
+  async #probeRecord(record: StoredEdits): Promise<void> {
+    const key = getRecordKey(record);
+    if (!this.#deferredKeys.has(key) || this.#probedKeys.has(key) || this.#loggedKeys.has(key)) return;
+    this.#probedKeys.add(key);
+    const completion = new Deferred<null>();
+    this.#completions.add(completion.promise);
+    const probe = this.#createSession(record, () => undefined);
+    probe.session.isProbe = true;
+    // After a failure, the record stays deferred.
+    if (await this.#runSession(probe).catch(() => false)) this.#loggedKeys.add(key);
+    this.#completions.delete(completion.promise);
+    completion.resolve(null);
+    this.#listener.handleRecoveryProgress();
+  }
+
   #createSession(record: StoredEdits, onRejection: (rejection: Rejection) => void): RecordSession {
     return new RecordSession(this.#platform, this.#settings, record, this.#listener, onRejection);
   }
@@ -208,8 +246,12 @@ export class Recovery {
   }
 
   #deferRecord(record: StoredEdits): void {
-    this.hasDeferredEdits ||= record.edits.some((ops) => ops.length > 0);
+    if (record.edits.some((ops) => ops.length > 0)) this.#deferredKeys.add(getRecordKey(record));
   }
+}
+
+function getRecordKey({ clientId, revision }: StoredEdits): string {
+  return `${clientId} ${revision}`;
 }
 
 function toEdits(edits: readonly Op[][]): Edit[] {

@@ -69,7 +69,7 @@ export class Resubmitter {
 
   /** Returns whether `replaceRefusedEdits` needs the content. */
   mayResubmit({ code }: LatticeError, role: Role): boolean {
-    return code === "forbidden" && !isReadOnlyRole(role);
+    return code === "forbidden" && (!isReadOnlyRole(role) || this.#successorEntry !== null);
   }
 
   /**
@@ -123,7 +123,7 @@ export class Resubmitter {
 }
 
 /** The successors of the random ID `root` are `root.1`, `root.2` and so on. */
-function parseClientId(clientId: string): { root: string; number: number } {
+export function parseClientId(clientId: string): { root: string; number: number } {
   const [root, number = 0] = clientId.split(".");
   return { root: root!, number: Number(number) };
 }

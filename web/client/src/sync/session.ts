@@ -55,6 +55,8 @@ export class Session implements StreamListener {
   readonly sender: EditSender;
   /** That of the last accepted token. */
   role: Role = "editor";
+  /** Whether it acts as a viewer with any token, and so only finds out which pending edits the log has. */
+  isProbe = false;
   readonly #state: SyncState;
   readonly #resubmitter: Resubmitter;
   readonly #listener: SessionListener;
@@ -170,7 +172,7 @@ export class Session implements StreamListener {
   handleBatchEnd(): void {
     if (this.#isStopped) return;
     if (this.#rejection !== null && this.#state.seq >= this.#rejection.lastSeq) this.#applyRejection(this.#rejection);
-    else if (this.#hasOnlyUnsentViewerEdits() && this.stream.isConnected) {
+    else if (this.#hasOnlyUnsentViewerEdits() && this.stream.isConnected && this.#state.seq >= this.#headSeqAtOpen) {
       this.#applyRejection({ code: "forbidden", message: "The token's role no longer permits edits" });
     }
     this.sender.sendEdits();
@@ -190,8 +192,8 @@ export class Session implements StreamListener {
 
   #handleRole(role: Role): void {
     const wasViewer = isReadOnlyRole(this.role);
-    this.role = role;
-    if (isReadOnlyRole(role) === wasViewer) return;
+    this.role = this.isProbe ? "viewer" : role;
+    if (isReadOnlyRole(this.role) === wasViewer) return;
     this.sender.stop();
     if (this.#snapshot === null) this.#startSender();
   }
@@ -214,7 +216,7 @@ export class Session implements StreamListener {
     state.originals.requestCheck();
     this.sender.stop();
     this.#headSeqAtOpen = opened.headSeq;
-    this.role = opened.role;
+    this.role = this.isProbe ? "viewer" : opened.role;
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);

@@ -96,6 +96,8 @@ describe.for(["reconnect", "reload"] as const)("after a %s", (resumption) => {
 
   it.for([
     ["a deleted clause", "[shall not|must]", ["alice [The seller shall not pay.\n|]"], "must"],
+    ["a word before a deleted one", "[shall|must]", ["alice shall [not |]"], "must"],
+    ["the space behind a deleted word", "not [|fully ]pay", ["alice shall[ not|]"], "fully"],
     ["a moved clause", "shall [not |]", ["alice cut [The seller shall not pay.\n]", "alice paste []Terms"], "not"],
   ] as const)("marks a resubmitted change of %s", async ([, change, steps, passage]) => {
     const { scenario, sam } = await prepareRefusal();
@@ -272,6 +274,49 @@ it("returns a deletion that a copied profile's resubmission lacks", async () => 
 
   expect(describeSuggestions(scenario.carol)).toEqual(["x|"]);
   expect(sam.document.getRejections()).toMatchObject([{ code: "partly_saved" }]);
+});
+
+describe("a viewer with the record of a closed tab", () => {
+  async function expectSaved(document: LatticeDocument): Promise<void> {
+    expect([document.status, document.isRecovering, document.getRejections()]).toEqual(["saved", false, []]);
+    await document.waitUntilSaved();
+  }
+
+  it.for(["own", "resubmitted"])("is saved if the log has the edits as the tab's %s entry", async (entryKind) => {
+    const { scenario, sam } = await prepareRefusal();
+    if (entryKind === "own") await sam.reconnect();
+    sam.document.disconnect();
+    sam.suggest("[|No taxes. ]Signed");
+    await scenario.settle();
+    sam.store.writeMode = "stalled";
+    await sam.reconnect();
+    sam.role = "viewer";
+
+    await sam.reload();
+
+    expect(describeSuggestions(sam.document)).toEqual(["x|", "|No taxes. "]);
+    await expectSaved(sam.document);
+  });
+
+  it("is saving until the log has the last edit, and connects for it only after an entry of that tab", async () => {
+    const scenario = await Scenario.open(CONTRACT);
+    const { cluster } = scenario;
+    const sam = new Browser(scenario);
+    (await sam.openTab()).disconnect();
+    sam.suggest("[|No taxes. ]Signed");
+    await scenario.settle();
+    const store = sam.store.copyProfile();
+    let tokenCount = 0;
+    const getRole = () => (tokenCount++, "viewer" as const);
+    const viewer = await cluster.waitFor(cluster.openDocument("sam", { store, getRole }));
+    await scenario.runSteps("alice [|New ]Terms", [], []);
+    expect([viewer.status, tokenCount]).toEqual(["saving", 2]);
+
+    await sam.reconnect();
+    await scenario.settle();
+
+    await expectSaved(viewer);
+  });
 });
 
 it("keeps a record while the open document is behind it, and then resubmits its edits", async () => {
