@@ -133,6 +133,37 @@ it("converts an editor's edits and decisions into a permitted edit, and omits no
   }
 });
 
+it("converts each deletion and format that an editor makes after a decision", () => {
+  const listCharacters = ({ ops }: Delta) =>
+    ops.flatMap(({ insert, attributes }) => Array.from(insert as string, (text) => ({ text, attributes })));
+  for (let seed = 0; seed < 2000; seed++) {
+    const random = new RandomEdits(seed);
+    const drawRange = (content: Delta) => {
+      const index = random.drawInteger(content.length() - 1);
+      return [new Delta().retain(index), Math.min(1 + random.drawInteger(3), content.length() - 1 - index)] as const;
+    };
+    const original = new Delta().insert("abcdef\n");
+    const [suggestion, suggestedLength] = drawRange(original);
+    suggestion.insert(random.drawItem(["", "UVWX"])).delete(random.drawItem([0, suggestedLength]));
+    const content = original.compose(track(original, suggestion.chop(), "ann", "s0").edit);
+    const decision = resolveSuggestions(content.ops, random.drawItem(["accept", "reject"]), () => true);
+    const decided = content.compose(decision);
+    const [plain, length] = drawRange(decided);
+    const changedText = getText(decided).slice(plain.length(), plain.length() + length);
+    const isDeletion = random.drawInteger(2) === 0;
+    const refused = decision.compose(
+      isDeletion ? plain.insert("1").delete(length) : plain.retain(length, { bold: true }),
+    );
+
+    const { edit } = convertToSuggestion(Edit.fromOps(refused.ops), createReader(content), "sam", "new");
+
+    const unchanged = listCharacters(content.compose(edit)).filter(
+      ({ text, attributes }) => changedText.includes(text) && !attributes?.[isDeletion ? "del:new" : "format:new"],
+    );
+    expect(unchanged, `seed=${seed}`).toEqual([]);
+  }
+});
+
 it("gives the original when an editor rejects the suggestions in any order", () => {
   for (let seed = 0; seed < 4000; seed++) {
     const { original, random, edit, content: base } = drawCase(seed, true);

@@ -1,8 +1,9 @@
 import { expect, it, vi } from "vitest";
 import { TEST_SEED } from "../../../../test-support/seed.js";
-import { Delta } from "../../../src/delta/delta.js";
+import { Delta, type Op } from "../../../src/delta/delta.js";
 import { isEditorRole, isReadOnlyRole } from "../../../src/roles.js";
-import type { DocumentStatus, LatticeDocument, Role } from "../../../src/types.js";
+import { isSuggestedDeletion, listSuggestionMarks } from "../../../src/suggestions/marks.js";
+import type { DocumentStatus, LatticeDocument, Rejection, Role } from "../../../src/types.js";
 import { MemoryStore } from "../../support/memory-store.js";
 import { RandomEdits } from "../../support/random-edits.js";
 import { useSimulator } from "../../support/simulation/scenario.js";
@@ -40,9 +41,11 @@ class Schedule {
   readonly typedLetters = new Map<string, Tab>();
   /** Those that their user deleted again, or that were typed after the last write of a tab that crashed. */
   readonly optionalLetters = new Set<string>();
-  /** Those that a rejection with the code `partly_saved` has returned, which says that the log may have them too. */
+  /** Those that may be both stored and returned: their rejection has the code `partly_saved`, or its tab crashed before it stored that. */
   readonly uncertainLetters = new Set<string>();
   readonly returnedLetters = new Set<string>();
+  /** For each tab, the letters that it has deleted or suggested for deletion, unless it may have withdrawn that or crashed. */
+  readonly deletedLetters = new Map<Tab, Set<string>>();
   readonly #random: RandomEdits;
 
   constructor(
@@ -105,6 +108,7 @@ class Schedule {
     const document = await this.cluster.waitFor(this.cluster.openDocument(profile.user, options));
     document.enableLineFormatRepair();
     profile.tabs.push({ document, store, link });
+    this.deletedLetters.set(profile.tabs.at(-1)!, new Set());
   }
 
   /** A tab whose writes are stalled crashes, and leaves a record that is older than what it has sent. */
@@ -116,6 +120,7 @@ class Schedule {
       // The outdated record cannot say that its edits were returned.
       for (const { text } of tab.document.getRejections())
         for (const letter of listLetters(text)) this.uncertainLetters.add(letter);
+      this.deletedLetters.get(tab)!.clear();
       tab.store.crashTab();
     }
     tab.document.close();
@@ -170,6 +175,10 @@ class Schedule {
     else void document.suggest(edit);
     const description = `${document.user} ${document.clientId} ${action} ${JSON.stringify(applied?.ops)}`;
     this.trace.push(`${this.cluster.nowMillis} ${description}`);
+    const deletedLetters = this.deletedLetters.get(tab)!;
+    if (action === "delete")
+      for (const letter of listLetters(textBefore.slice(index, index + length))) deletedLetters.add(letter);
+    if (action === "reject") for (const letter of listLetters(document.getText())) deletedLetters.delete(letter);
     const remainingText = document.getText();
     for (const letter of listLetters(textBefore))
       if (!remainingText.includes(letter) && this.typedLetters.get(letter) === tab) this.optionalLetters.add(letter);
@@ -186,7 +195,27 @@ function listLetters(text: string): string[] {
   return text.match(LETTERS) ?? [];
 }
 
-it.for(SEEDS)("stores each typed letter once, or returns it, in the schedule %i", async (seed) => {
+/** Returns the letters that the log has, and of which `user` has never suggested the deletion. */
+function listKeptLetters(entries: readonly { delta: Delta }[], user: string): string[] {
+  const markedLetters = new Set<string>();
+  let content = new Delta();
+  for (const { delta } of entries) {
+    content = content.compose(delta);
+    for (const { insert, attributes } of content.ops) {
+      if (listSuggestionMarks(attributes).some(({ kind, author }) => kind === "deletion" && author === user))
+        for (const letter of listLetters(insert as string)) markedLetters.add(letter);
+    }
+  }
+  return listLetters(JSON.stringify(content)).filter((letter) => !markedLetters.has(letter));
+}
+
+/** Returns whether `rejection` has whole edits with a deletion. An omission from a resubmission has only decisions and formats. */
+function returnsDeletion({ message, deltas }: Rejection): boolean {
+  const isDeletion = (op: Op) => op.delete !== undefined || isSuggestedDeletion(op.attributes);
+  return !message.endsWith("Other changes are kept") && deltas.some(({ ops }) => ops.some(isDeletion));
+}
+
+it.for(SEEDS)("stores each typed letter once and each deletion, or returns them, in the schedule %i", async (seed) => {
   const cluster = await SimulatedCluster.start(getSimulator(), "Pay 250 now.\nThe seller is liable.\n", { seed });
   const schedule = new Schedule(cluster, seed);
 
@@ -199,9 +228,12 @@ it.for(SEEDS)("stores each typed letter once, or returns it, in the schedule %i"
   const description = [...schedule.trace, ...log.map((fields) => fields.join(" "))].join("\n");
   const content = entries.reduce((result, { delta }) => result.compose(delta), new Delta());
   const documents = schedule.profiles.map(({ tabs }) => tabs[0]!.document);
-  for (const { code, text } of documents.flatMap((document) => document.getRejections()))
-    for (const letter of listLetters(text))
-      (code === "partly_saved" ? schedule.uncertainLetters : schedule.returnedLetters).add(letter);
+  for (const { code, text } of documents.flatMap((document) => document.getRejections())) {
+    for (const letter of listLetters(text)) {
+      schedule.returnedLetters.add(letter);
+      if (code === "partly_saved") schedule.uncertainLetters.add(letter);
+    }
+  }
   const loggedLetters = listLetters(JSON.stringify(entries.map(({ delta }) => delta)));
   const faults = [...schedule.typedLetters.keys()].flatMap((letter) => {
     const loggedCount = loggedLetters.filter((logged) => logged === letter).length;
@@ -209,8 +241,20 @@ it.for(SEEDS)("stores each typed letter once, or returns it, in the schedule %i"
     const isUncertain = schedule.uncertainLetters.has(letter);
     if (loggedCount > 1) return `${letter} is stored ${loggedCount} times`;
     if (loggedCount === 1) return isReturned && !isUncertain ? `${letter} is stored and returned` : [];
-    return isReturned || isUncertain || schedule.optionalLetters.has(letter) ? [] : `${letter} is lost`;
+    return isReturned || schedule.optionalLetters.has(letter) ? [] : `${letter} is lost`;
   });
+  for (const [{ document: tab }, letters] of schedule.deletedLetters) {
+    const { user } = tab;
+    if (
+      documents
+        .find((document) => document.user === user)!
+        .getRejections()
+        .some(returnsDeletion)
+    )
+      continue;
+    for (const letter of listKeptLetters(entries, user))
+      if (letters.has(letter)) faults.push(`The deletion of ${letter} by ${user} is lost`);
+  }
   expect([faults, statuses.filter((status) => status !== "saved")], description).toEqual([[], []]);
   for (const [index, document] of documents.entries()) {
     const unsavedEdits = schedule.profiles[index]!.store.getStoredEdits().flatMap(({ edits }) => edits);

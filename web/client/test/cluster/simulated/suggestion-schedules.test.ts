@@ -1,7 +1,8 @@
 import { expect, it, vi } from "vitest";
 import { TEST_SEED } from "../../../../test-support/seed.js";
 import { Delta, type Op } from "../../../src/delta/delta.js";
-import type { LatticeDocument } from "../../../src/types.js";
+import { listSuggestionMarks } from "../../../src/suggestions/marks.js";
+import type { LatticeDocument, Rejection } from "../../../src/types.js";
 import { RandomEdits } from "../../support/random-edits.js";
 import { Scenario, useSimulator } from "../../support/simulation/scenario.js";
 import { SuggestionOracle } from "../../support/simulation/suggestion-oracle.js";
@@ -22,6 +23,8 @@ class Schedule {
   /** The line of each letter that was used. */
   readonly lineIndexes = new Map<string, number>();
   readonly original: Delta;
+  /** Those of the current round, each with the version that it applies to. */
+  readonly #rejections: { user: string; seq: number; rejection: Rejection }[] = [];
   #linkCount = 0;
 
   constructor(seed: number) {
@@ -40,6 +43,10 @@ class Schedule {
     const documents = [scenario.alice, scenario.bob];
     for (const user of ["suggester-sam", "suggester-sue"])
       documents.push(await scenario.cluster.waitFor(scenario.cluster.openDocument(user)));
+    for (const document of documents)
+      document.on("rejected", (rejection) =>
+        this.#rejections.push({ user: document.user, seq: document.seq, rejection }),
+      );
     return { scenario, documents };
   }
 
@@ -91,12 +98,14 @@ class Schedule {
     for (const document of documents) document.reconnect();
     await scenario.runSteps([], []);
     for (const document of documents) {
-      // Of two concurrent suggestions for one format, the second is returned.
-      const rejectedOps = document.getRejections().flatMap(({ deltas }) => deltas.flatMap(({ ops }) => ops));
-      const isOther = ({ retain, attributes = {} }: Op) =>
-        retain === undefined || Object.keys(attributes).some((key) => !/^(bold|link|format:.+)$/.test(key));
-      expect([document.status, rejectedOps.filter(isOther)]).toEqual(["saved", []]);
+      expect(document.status).toBe("saved");
       expect(document.getContents()).toEqual(scenario.carol.getContents());
+    }
+    const entries = await scenario.cluster.waitFor(scenario.cluster.readEntries());
+    for (const { user, seq, rejection } of this.#rejections.splice(0)) {
+      const base = entries.slice(0, seq).reduce((content, { delta }) => content.compose(delta), new Delta());
+      const unexplainedOps = rejection.deltas.flatMap((delta) => listUnexplainedOps(delta, base, user));
+      expect([rejection.code, unexplainedOps], JSON.stringify([rejection, base])).toEqual(["partly_saved", []]);
     }
   }
 
@@ -107,6 +116,24 @@ class Schedule {
       return letter;
     }).join("");
   }
+}
+
+/** Of two concurrent suggestions for one format, the second is returned. Returns the ops of `rejected` that have no such reason. */
+function listUnexplainedOps(rejected: Delta, base: Delta, user: string): Op[] {
+  let index = 0;
+  return rejected.ops.filter((op) => {
+    if (op.retain === undefined) return true;
+    const runs = base.slice(index, (index += op.retain as number)).ops;
+    return runs.some(({ attributes }) => {
+      const rivalKeys = listSuggestionMarks(attributes).flatMap(({ author, changes }) =>
+        author === user ? [] : [...changes.keys()],
+      );
+      return Object.entries(op.attributes ?? {}).some(([key, value]) => {
+        const [mark] = listSuggestionMarks({ [key]: value ?? attributes?.[key] });
+        return !(mark ? [...mark.changes.keys()] : [key]).some((formatKey) => rivalKeys.includes(formatKey));
+      });
+    });
+  });
 }
 
 async function describeLog({ cluster, carol }: Scenario): Promise<string> {
