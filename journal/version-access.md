@@ -27,7 +27,7 @@ Such a caller can still confirm the ID of an earlier suggestion. Its resumes nam
 
 ## Quotes
 
-An insert is compared with a quote only if its user may read the last version that had *all* of the quote, or made the first deletion from it. The anchor records that deletion; 0.5.0 looked at the last one. A quote that was deleted before its thread was started is never compared, nor is suggested text, because an editor who imports a returned draft inserts the other side's guesses.
+An insert is compared with a quote only if its user may read the last version that had *all* of the quote, or made the first deletion from it. The anchor records that deletion; 0.5.0 looked at the last one. A quote that was deleted before its thread was started is compared only with a restore of a version before that deletion ([thread-activity](thread-activity.md)). Suggested text is never compared, because an editor who imports a returned draft inserts the other side's guesses.
 These rules are functions of the log, so they cover stored quotes without a migration. A checkpoint of 0.5.0 lacks the first deletion, and is replayed from the threads' origins once.
 
 Taking the quote from the version before the last deletion would be exact too, but loses a thread whose text was deleted key by key, and reads a version for each emptied range.

@@ -139,6 +139,42 @@ class CommentTest {
     }
 
     @Test
+    void threadOnHiddenTextIsVisibleOnceItIsSharedOrRepliedTo() {
+        changeThreads(BUYER, new Addition(1, 4, 7, "Resolved", false));
+        changeThreads(BUYER, new Addition(1, 4, 7, "Replied", false));
+        changeThreads(BUYER, new Addition(1, 4, 7, "Shared", true));
+        gateway.call(DOCUMENT_ID, createEdit("a", 1, 1, Delta.deleteAt(4, 3)));
+        assertThat(listFirstTexts("sam", 2)).isEmpty();
+
+        changeThreads(BUYER, new Resolution(1, true));
+        changeThreads(BUYER, new Reply(2, "See above"));
+        changeThreads(BUYER, new Sharing(3));
+        changeThreads(BUYER, new Addition(1, 4, 7, "Concurrent", false));
+        gateway.call(DOCUMENT_ID, createEdit("a", 2, 2, Delta.insertAt(0, "x")));
+        failOver();
+
+        assertThat(listFirstTexts("sam", 2)).containsExactlyInAnyOrder("Replied", "Shared", "Concurrent");
+        assertThat(listFirstTexts("sam", 3)).isEmpty();
+    }
+
+    @Test
+    void userKeepsTheThreadsThatTheyWroteRepliedToOrShared() {
+        changeThreads(SELLER, new Addition(1, 4, 7, "Written", false));
+        changeThreads(BUYER, new Addition(1, 4, 7, "Replied", false));
+        changeThreads(SELLER, new Reply(2, "No"));
+        changeThreads(new Commenter("sue", "Sue", "seller", false), new Addition(1, 4, 7, "Shared", true));
+        changeThreads(new Commenter("sam", "Sam", "seller", true), new Sharing(4));
+        changeThreads(BUYER, new Addition(1, 4, 7, "Hidden", false));
+        gateway.call(DOCUMENT_ID, createEdit("a", 1, 1, Delta.deleteAt(4, 3)));
+        failOver();
+
+        assertThat(listFirstTexts("sam", 2)).containsExactlyInAnyOrder("Written", "Replied", "Shared");
+        assertThat(listFirstTexts("sol", 2)).isEmpty();
+        var removal = new DocumentRequest.ChangeComments(SELLER, ++changeCount, new Removal(1).toBytes(), 2);
+        assertThat(gateway.call(DOCUMENT_ID, removal)).isInstanceOf(DocumentResponse.Comments.class);
+    }
+
+    @Test
     void returnedFileAddsOnlyWhatIsNewAndSharesNothingPrivate() {
         changeThreads(BUYER, new Addition(1, 4, 7, "Too high ", false));
         long sentMillis = listThreads("").get(0).comments().get(0).timeMillis();
@@ -231,6 +267,14 @@ class CommentTest {
 
     private DocumentResponse changeThreads(Commenter commenter, CommentChange change) {
         return gateway.call(DOCUMENT_ID, createRequest(commenter, change));
+    }
+
+    private List<String> listFirstTexts(String user, long firstSeq) {
+        var request = new DocumentRequest.ListComments("seller", firstSeq, user);
+        return ((DocumentResponse.Comments) gateway.call(DOCUMENT_ID, request))
+                .decodeList().threads().stream()
+                        .map(thread -> thread.comments().get(0).text())
+                        .toList();
     }
 
     private List<CommentThread> listThreads(String side) {

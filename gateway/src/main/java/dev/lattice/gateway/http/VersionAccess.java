@@ -101,7 +101,7 @@ final class VersionAccess {
             CommentChange.findAddedSeq(change.change()).ifPresent(this::requireBase);
             return new DocumentRequest.ChangeComments(change.commenter(), change.changeId(), change.change(), firstSeq);
         } else if (request instanceof DocumentRequest.ListComments list) {
-            return new DocumentRequest.ListComments(list.side(), firstSeq);
+            return new DocumentRequest.ListComments(list.side(), firstSeq, grant.user());
         } else if (!UNRESTRICTED_TYPES.contains(request.getClass())) {
             throw new IllegalStateException("No rule of access exists for request type=" + request.getType());
         }

@@ -89,7 +89,9 @@ public sealed interface DocumentRequest extends TypedMessage {
                 new IfGeneration(
                         fields.readVarint(), fields.readBytes(), fields.hasRemaining() ? fields.readVarint() : 0);
             case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
-            case ListComments.TYPE -> new ListComments(fields.readString(), readFirstSeq(fields));
+            case ListComments.TYPE ->
+                new ListComments(
+                        fields.readString(), readFirstSeq(fields), fields.hasRemaining() ? fields.readString() : "");
             case ChangeComments.TYPE ->
                 new ChangeComments(
                         Commenter.readFrom(fields), fields.readVarint(), fields.readBytes(), readFirstSeq(fields));
@@ -666,13 +668,14 @@ public sealed interface DocumentRequest extends TypedMessage {
     /**
      * Lists the shared threads and those of {@code side}, linearizably. Answered by {@code Comments}.
      *
-     * @param firstSeq unless 1, a shared thread is omitted if its text was deleted by that version
+     * @param firstSeq unless 1, a shared thread is omitted if its text was deleted by that version, unless it was commented on or shared since
+     * @param user gets the threads that this user has commented on or shared, whatever {@code firstSeq} is
      */
-    record ListComments(String side, long firstSeq) implements DocumentRequest {
+    record ListComments(String side, long firstSeq, String user) implements DocumentRequest {
         public static final int TYPE = 64;
 
         public ListComments(String side) {
-            this(side, 1);
+            this(side, 1, "");
         }
 
         @Override
@@ -682,7 +685,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(side).writeVarint(firstSeq);
+            writer.writeString(side).writeVarint(firstSeq).writeString(user);
         }
     }
 

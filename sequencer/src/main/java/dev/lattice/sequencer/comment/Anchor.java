@@ -20,9 +20,6 @@ final class Anchor {
     private static final int MAX_ABSENCE_COUNT = 8;
     private static final long NOT_RETURNED = 1L << 52;
 
-    /** No user may read a version before it. */
-    private static final long UNREADABLE_LOSS_SEQ = 1;
-
     private static final int BASE_BYTES = 400;
     private static final int BYTES_PER_DELETION = 32;
 
@@ -45,6 +42,10 @@ final class Anchor {
     int leafIndex;
 
     private final int originLength;
+
+    /** 0 for a thread of release 0.5.0, which has only {@link #createdMillis}. That is the file's date if it was imported. */
+    private final long createdSeq;
+
     private final long createdMillis;
     private final List<Absence> absences = new ArrayList<>(0);
 
@@ -56,6 +57,9 @@ final class Anchor {
 
     private String quoteLossUser = "";
 
+    /** Whether the thread was started after {@link #quoteLossSeq}, on a version that its author may not have been permitted to read. */
+    private boolean isLossBeforeCreation;
+
     Anchor(StoredThread stored) {
         CommentThread thread = stored.thread();
         threadId = thread.id();
@@ -64,6 +68,7 @@ final class Anchor {
         start = thread.start();
         end = thread.end();
         originLength = end - start;
+        createdSeq = stored.getActivity().createdSeq();
         createdMillis = thread.comments().get(0).timeMillis();
         quoteSpan = quote.length();
     }
@@ -91,9 +96,13 @@ final class Anchor {
      * so that user must be able to read a version with the whole quote.
      *
      * @param firstReadableSeq the user may read every version from this one on, unless it is 0
+     * @param insertedSeq the version whose text a restore inserts, or else that of the insert. Later text may be a guess of the
+     *     thread's author
      */
-    boolean mayCompareQuote(String user, long firstReadableSeq) {
-        return isEmpty() && (quoteLossUser.equals(user) || (firstReadableSeq > 0 && firstReadableSeq < quoteLossSeq));
+    boolean mayCompareQuote(String user, long firstReadableSeq, long insertedSeq) {
+        return isEmpty()
+                && (quoteLossUser.equals(user) || (firstReadableSeq > 0 && firstReadableSeq < quoteLossSeq))
+                && (!isLossBeforeCreation || insertedSeq < quoteLossSeq);
     }
 
     /** Moves the range past {@code entry}, number {@code entrySeq}, whose delta has {@code hunks}. */
@@ -127,8 +136,12 @@ final class Anchor {
         end = newEnd;
     }
 
-    /** Entry {@code entrySeq} has brought lost characters back, at {@code [returnedStart, returnedEnd)} of its result. */
-    void addReturnedRange(long entrySeq, int returnedStart, int returnedEnd) {
+    /**
+     * Entry {@code entrySeq} has brought lost characters back, at {@code [returnedStart, returnedEnd)} of its result.
+     *
+     * @param deletionSeq the first entry that deleted one of them. Those that were deleted during an absence only replaced the text
+     */
+    void addReturnedRange(long entrySeq, long deletionSeq, int returnedStart, int returnedEnd) {
         int previousStart = start;
         if (!isEmpty() && returnedStart <= end && start <= returnedEnd) {
             start = Math.min(start, returnedStart);
@@ -141,7 +154,7 @@ final class Anchor {
             quoteLossSeq = quoteLossSeq == 0 ? entrySeq : quoteLossSeq;
         }
         movedSeq = entrySeq;
-        if (isAbsentAt(entrySeq)) {
+        if (isAbsentAt(entrySeq) && deletionSeq <= absences.get(absences.size() - 1).startSeq) {
             long startSeq = absences.remove(absences.size() - 1).startSeq;
             if (startSeq < entrySeq) {
                 absences.add(new Absence(startSeq, entrySeq));
@@ -152,11 +165,39 @@ final class Anchor {
     /** Entry {@code entrySeq} inserts the quote from {@code insertOffset} on. The range must be empty. */
     void addReturnedQuote(long entrySeq, Hunk hunk, int insertOffset) {
         int returnedStart = hunk.resultIndex() + insertOffset - hunk.insertOffset();
-        addReturnedRange(entrySeq, returnedStart, Math.min(returnedStart + originLength, hunk.getResultEnd()));
+        addReturnedRange(entrySeq, 0, returnedStart, Math.min(returnedStart + originLength, hunk.getResultEnd()));
         if (end - start >= quote.length()) {
-            quoteSpan = quote.length();
-            quoteLossSeq = 0;
-            quoteLossUser = "";
+            resetQuoteLoss();
+        }
+    }
+
+    /**
+     * Tracks the quote again if an entry of {@code user}, which inserts {@code insertedText} with {@code hunks}, has returned all of
+     * it. Declared sources do not prove that, and another user's text may be a guess.
+     */
+    void confirmReturnedQuote(String user, Hunks hunks, String insertedText) {
+        Hunk hunk = hunks.findHunkAtResult(start);
+        if (quoteLossUser.equals(user)
+                && hunk != null
+                && start + quote.length() <= Math.min(end, hunk.getResultEnd())
+                && insertedText.startsWith(quote, hunk.insertOffset() + start - hunk.resultIndex())) {
+            resetQuoteLoss();
+        }
+    }
+
+    /** Entry {@code entrySeq} has made the content that of {@code restoredSeq}. If the next entry emptied the range, it returns. */
+    void restoreRange(long entrySeq, long restoredSeq, Hunks hunks) {
+        if (!isEmpty()
+                || deletions.isEmpty()
+                || deletions.get(deletions.size() - 1).seq() != restoredSeq + 1) {
+            return;
+        }
+        Deletion last = deletions.get(deletions.size() - 1);
+        Deletion previous = deletions.get(Math.max(0, deletions.size() - 2));
+        int restoredStart = previous.seq() == last.seq() ? previous.start() : last.start();
+        Hunk hunk = hunks.findHunkAtResult(restoredStart);
+        if (hunk != null && last.end() <= hunk.getResultEnd()) {
+            addReturnedRange(entrySeq, last.seq(), restoredStart, last.end());
         }
     }
 
@@ -176,7 +217,8 @@ final class Anchor {
                 .writeList(
                         absences,
                         (output, absence) ->
-                                output.writeVarint(absence.startSeq).writeVarint(absence.endSeq));
+                                output.writeVarint(absence.startSeq).writeVarint(absence.endSeq))
+                .writeBoolean(isLossBeforeCreation);
     }
 
     /** What {@link #writeRange} has written. */
@@ -203,19 +245,25 @@ final class Anchor {
         quoteSpan = losses.readVarint32();
         quoteLossSeq = losses.readVarint();
         absences.addAll(losses.readList(fields -> new Absence(fields.readVarint(), fields.readVarint())));
+        isLossBeforeCreation = losses.readBoolean();
     }
 
     private void trackQuote(long entrySeq, Entry entry, Hunks hunks) {
         int quoteEnd = start + quoteSpan;
         if (!hunks.deletesFromRange(start, quoteEnd)) {
             quoteSpan = hunks.mapCharacter(quoteEnd - 1) + 1 - hunks.mapCharacter(start);
-        } else if (entry.timeMillis() < createdMillis) {
-            // The thread was started on an earlier version, which its author may not have been permitted to read.
-            quoteLossSeq = UNREADABLE_LOSS_SEQ;
         } else {
             quoteLossSeq = entrySeq;
             quoteLossUser = entry.user();
+            isLossBeforeCreation = createdSeq == 0 ? entry.timeMillis() < createdMillis : entrySeq <= createdSeq;
         }
+    }
+
+    private void resetQuoteLoss() {
+        quoteSpan = quote.length();
+        quoteLossSeq = 0;
+        quoteLossUser = "";
+        isLossBeforeCreation = false;
     }
 
     private void startAbsence(long entrySeq) {

@@ -103,11 +103,12 @@ final class AnchorReplay {
             return;
         }
         Declaration declaration = Declaration.decode(provenance.declaration());
-        followSources(seq, entry, hunks, declaration.references().sources());
+        followSources(seq, entry, edit, hunks, declaration.references().sources());
         if (declaration.isOpaque() && !emptyAnchorsByQuote.isEmpty()) {
             var search = new QuoteSearch(seq, entry, edit, hunks, declaration.firstReadableSeq());
             touchedAnchors.forEach(search::followShortQuote);
             search.followLongQuotes();
+            RestoreClientId.parseClientId(entry.clientId()).ifPresent(restore -> followRestore(seq, restore, hunks));
         }
     }
 
@@ -138,7 +139,7 @@ final class AnchorReplay {
         }
     }
 
-    private void followSources(long seq, Entry entry, Hunks hunks, List<Declaration.Source> sources) {
+    private void followSources(long seq, Entry entry, Delta edit, Hunks hunks, List<Declaration.Source> sources) {
         if (sources.isEmpty()) {
             return;
         }
@@ -146,7 +147,20 @@ final class AnchorReplay {
         Set<Anchor> anchors = new LinkedHashSet<>();
         returned.listDeletionSeqs()
                 .forEach(deletionSeq -> anchors.addAll(anchorsByDeletionSeq.getOrDefault(deletionSeq, List.of())));
-        anchors.forEach(anchor -> tree.updateAnchor(anchor, located -> returned.restoreAnchor(located, seq, hunks)));
+        String insertedText = edit.getInsertedText();
+        anchors.forEach(anchor -> tree.updateAnchor(anchor, located -> {
+            returned.restoreAnchor(located, seq, hunks);
+            located.confirmReturnedQuote(entry.user(), hunks, insertedText);
+        }));
+    }
+
+    /** Needs no quote, so it also serves a user who may not read the version on which a thread was started. */
+    private void followRestore(long seq, RestoreClientId restore, Hunks hunks) {
+        if (restore.baseSeq() == seq - 1) {
+            for (Anchor anchor : anchorsByDeletionSeq.getOrDefault(restore.seq() + 1, List.of())) {
+                tree.updateAnchor(anchor, located -> located.restoreRange(seq, restore.seq(), hunks));
+            }
+        }
     }
 
     /** Finds the text of empty ranges in an edit that declares no sources, such as a restore. A quote must occur exactly once. */
@@ -155,6 +169,7 @@ final class AnchorReplay {
         private final String user;
         private final Hunks hunks;
         private final long firstReadableSeq;
+        private final long insertedSeq;
         private final String inserted;
         private final Map<Hunk, Map<String, Integer>> offsetsByHunk = new HashMap<>();
 
@@ -163,12 +178,16 @@ final class AnchorReplay {
             this.user = entry.user();
             this.hunks = hunks;
             this.firstReadableSeq = firstReadableSeq;
+            insertedSeq = RestoreClientId.parseClientId(entry.clientId())
+                    .map(RestoreClientId::seq)
+                    .orElse(seq);
             inserted = RestoreClientId.isRestore(entry.clientId()) ? edit.getInsertedText() : omitSuggestedText(edit);
         }
 
         /** A short quote must be in the hunk beside its range. */
         void followShortQuote(Anchor touched) {
-            if (touched.quote.length() < MIN_MOVED_QUOTE_LENGTH && touched.mayCompareQuote(user, firstReadableSeq)) {
+            if (touched.quote.length() < MIN_MOVED_QUOTE_LENGTH
+                    && touched.mayCompareQuote(user, firstReadableSeq, insertedSeq)) {
                 tree.updateAnchor(touched, anchor -> {
                     Hunk adjacent = hunks.findHunkAtResult(anchor.start);
                     Integer offset = adjacent == null
@@ -192,7 +211,7 @@ final class AnchorReplay {
                 if (quote.length() >= MIN_MOVED_QUOTE_LENGTH) {
                     for (Anchor anchor : emptyAnchorsByQuote.getOrDefault(quote, Set.of())) {
                         slice.addCost(1);
-                        if (anchor.mayCompareQuote(user, firstReadableSeq)) {
+                        if (anchor.mayCompareQuote(user, firstReadableSeq, insertedSeq)) {
                             tree.updateAnchor(anchor, located -> returnQuote(located, offset));
                         }
                     }

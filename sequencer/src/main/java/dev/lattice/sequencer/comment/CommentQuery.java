@@ -48,11 +48,9 @@ sealed interface CommentQuery {
             if (!view.advanceSides(CommentThread.listReadableSides(request.side()))) {
                 return null;
             }
-            SideThreads shared = view.readSide(CommentThread.SHARED);
+            var visibility = new ThreadVisibility(view, request.user(), request.firstSeq());
             return Outcome.fromResponse(createResponse(
-                    view,
-                    request.side(),
-                    thread -> !thread.isDeleted() && shared.isVisible(thread, request.firstSeq())));
+                    view, request.side(), thread -> !thread.isDeleted() && visibility.isVisible(thread)));
         }
     }
 
@@ -85,15 +83,18 @@ sealed interface CommentQuery {
 
         private final DocumentRequest.ChangeComments request;
         private final long nowMillis;
+        private final long requestSeq;
         private List<StoredThread> trackedThreads = List.of();
         private AnchorTracker newAnchors = new AnchorTracker(List.of(), Optional.empty());
 
         private final boolean isHeld;
 
-        Change(DocumentRequest.ChangeComments request, long nowMillis, boolean isHeld) {
+        /** {@code requestSeq} is the current version at {@code nowMillis}. */
+        Change(DocumentRequest.ChangeComments request, long nowMillis, long requestSeq, boolean isHeld) {
             this.isHeld = isHeld;
             this.request = request;
             this.nowMillis = nowMillis;
+            this.requestSeq = requestSeq;
         }
 
         @Override
@@ -104,7 +105,7 @@ sealed interface CommentQuery {
             }
             ThreadEditor.Result result;
             try {
-                result = new ThreadEditor(view, request, nowMillis, isHeld)
+                result = new ThreadEditor(view, request, nowMillis, requestSeq, isHeld)
                         .computeChange(CommentChange.readFrom(new ByteReader(request.change())));
             } catch (ThreadEditor.RefusedException refusal) {
                 return Outcome.fromResponse(refusal.toFailure());

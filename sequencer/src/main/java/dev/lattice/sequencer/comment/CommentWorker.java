@@ -89,7 +89,10 @@ final class CommentWorker implements DocumentLog.Listener {
         long nowMillis = document.getStampClock().getTimeMillis();
         boolean isHeld = document.getLatestHold().isActive();
         addTask(new Task(
-                job, new CommentQuery.Change(request, nowMillis, isHeld), () -> findRefusal(request, isHeld), respond));
+                job,
+                new CommentQuery.Change(request, nowMillis, document.getCommittedSeq(), isHeld),
+                () -> findRefusal(request, isHeld),
+                respond));
     }
 
     /** Announces the threads to which {@code edit} or a later entry brings text back. */

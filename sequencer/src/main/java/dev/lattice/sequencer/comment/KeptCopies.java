@@ -46,7 +46,7 @@ final class KeptCopies {
             int keptStart = mapBoundary(startOffset, false);
             int keptEnd = mapBoundary(endOffset - 1, true);
             if (keptStart < keptEnd) {
-                anchor.addReturnedRange(seq, keptStart, keptEnd);
+                anchor.addReturnedRange(seq, seq, keptStart, keptEnd);
             }
         }
     }

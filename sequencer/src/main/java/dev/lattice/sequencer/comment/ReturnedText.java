@@ -75,6 +75,7 @@ final class ReturnedText {
     void restoreAnchor(Anchor anchor, long seq, Hunks hunks) {
         int firstOffset = Integer.MAX_VALUE;
         int lastOffset = -1;
+        long firstDeletionSeq = seq;
         for (Deletion lost : anchor.deletions) {
             for (Return returned : listReturnsNear(lost)) {
                 slice.addCost(1);
@@ -84,6 +85,7 @@ final class ReturnedText {
                     int shift = returned.insertOffset - returned.deletion.start();
                     firstOffset = Math.min(firstOffset, start + shift);
                     lastOffset = Math.max(lastOffset, end - 1 + shift);
+                    firstDeletionSeq = Math.min(firstDeletionSeq, lost.seq());
                 }
             }
         }
@@ -92,6 +94,7 @@ final class ReturnedText {
         if (first != null && last != null) {
             anchor.addReturnedRange(
                     seq,
+                    firstDeletionSeq,
                     first.resultIndex() + firstOffset - first.insertOffset(),
                     last.resultIndex() + lastOffset - last.insertOffset() + 1);
         }

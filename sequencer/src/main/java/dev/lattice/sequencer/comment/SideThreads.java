@@ -58,12 +58,6 @@ final class SideThreads {
         return heapBytes + tracker.estimateBytes();
     }
 
-    /** Returns whether a reader whose history starts with version {@code firstSeq} gets {@code thread}. */
-    boolean isVisible(CommentThread thread, long firstSeq) {
-        Anchor anchor = firstSeq == 1 || thread.isPrivate() ? null : tracker.findAnchor(thread.id());
-        return anchor == null || !anchor.isAbsentAt(firstSeq);
-    }
-
     /** Returns {@code thread} with the range of its anchor. */
     CommentThread locateThread(CommentThread thread) {
         Anchor anchor = tracker.findAnchor(thread.id());

@@ -10,6 +10,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.store.StoredThread;
+import dev.lattice.store.ThreadActivity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -49,16 +50,19 @@ final class ThreadEditor {
     private final long changeId;
     private final long firstSeq;
     private final long nowMillis;
+    private final long requestSeq;
     private final boolean isHeld;
 
     /** The anchors of the sides that the request's user may read must be current. */
-    ThreadEditor(CommentView view, DocumentRequest.ChangeComments request, long nowMillis, boolean isHeld) {
+    ThreadEditor(
+            CommentView view, DocumentRequest.ChangeComments request, long nowMillis, long requestSeq, boolean isHeld) {
         this.isHeld = isHeld;
         this.view = view;
         this.commenter = request.commenter();
         this.changeId = request.changeId();
         this.firstSeq = request.firstSeq();
         this.nowMillis = nowMillis;
+        this.requestSeq = requestSeq;
     }
 
     /** Leaves the view as it is. Throws a {@link RefusedException}. */
@@ -135,7 +139,9 @@ final class ThreadEditor {
                 CommentThread.SHARED, thread.start(), thread.end(), thread.isResolved(), comments);
         return List.of(
                 reviseThread(stored, false, List.of()),
-                new StoredThread(shared, stored.originSeq(), stored.quote(), List.of(changeId)));
+                new StoredThread(shared, stored.originSeq(), stored.quote(), List.of(changeId))
+                        .withActivity(
+                                stored.getActivity().withCommentedSeq(view.seq).withSharer(commenter.user())));
     }
 
     private StoredThread reviseThread(StoredThread stored, boolean isResolved, List<Comment> comments) {
@@ -145,11 +151,14 @@ final class ThreadEditor {
             // The first is the thread's creation, which must never apply again.
             changeIds.remove(1);
         }
+        ThreadActivity activity = stored.getActivity();
+        boolean addsComment = comments.size() > stored.thread().comments().size();
         return new StoredThread(
-                stored.thread().createRevision(isResolved, comments),
-                stored.originSeq(),
-                comments.isEmpty() ? "" : stored.quote(),
-                changeIds);
+                        stored.thread().createRevision(isResolved, comments),
+                        stored.originSeq(),
+                        comments.isEmpty() ? "" : stored.quote(),
+                        changeIds)
+                .withActivity(addsComment ? activity.withCommentedSeq(view.seq) : activity);
     }
 
     private List<StoredThread> importThreads(CommentChange.Import file) {
@@ -171,7 +180,8 @@ final class ThreadEditor {
         Document content = view.reader.readContent(seq);
         return threads.stream()
                 .map(thread -> new StoredThread(
-                        thread, seq, readQuote(content, seq, thread.start(), thread.end()), List.of(changeId)))
+                                thread, seq, readQuote(content, seq, thread.start(), thread.end()), List.of(changeId))
+                        .withActivity(new ThreadActivity(requestSeq, view.seq, 0)))
                 .toList();
     }
 
@@ -235,8 +245,8 @@ final class ThreadEditor {
     }
 
     private Stream<StoredThread> streamReadableThreads() {
-        SideThreads shared = view.readSide(CommentThread.SHARED);
-        return streamSideThreads().filter(stored -> shared.isVisible(stored.thread(), firstSeq));
+        var visibility = new ThreadVisibility(view, commenter.user(), firstSeq);
+        return streamSideThreads().filter(stored -> visibility.isVisible(stored.thread()));
     }
 
     private Stream<StoredThread> streamSideThreads() {

@@ -12,6 +12,7 @@ import dev.lattice.protocol.Declaration.Source;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.Provenance;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.comment.Comment;
@@ -20,6 +21,7 @@ import dev.lattice.store.DocumentReader;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.StoredDocument;
 import dev.lattice.store.StoredThread;
+import dev.lattice.store.ThreadActivity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -213,6 +215,97 @@ class AnchorTrackerTest {
         tracker = new AnchorTracker(threads.values(), tracker.takeDueCheckpoint(true));
         assertThat(LongStream.rangeClosed(1, 6).filter(getAnchor(1)::isAbsentAt))
                 .containsExactly(3L, 4L);
+    }
+
+    @Test
+    void staysAbsentUntilItsOwnTextReturns() {
+        createDocument("abcdefg");
+        addThread(2, 5);
+        appendEdit("alice", Delta.builder().retain(2).insert("XY").delete(3).build(), List.of());
+        appendEdit("alice", Delta.deleteAt(3, 1), List.of());
+        appendEdit("alice", Delta.insertAt(3, "Y"), List.of(new Source(0, false, Address.inVersion(2, 3, 1))));
+        appendEdit("alice", Delta.deleteAt(1, 4), List.of());
+        appendEdit("alice", Delta.insertAt(0, "bXYf"), List.of(new Source(0, false, Address.inVersion(4, 1, 4))));
+        assertThat(readThreadTexts()).containsExactly("XY");
+        appendEdit(
+                "alice",
+                Delta.builder().retain(1).insert("cde").delete(2).build(),
+                List.of(new Source(0, false, Address.inVersion(1, 2, 3))));
+        assertThat(readThreadTexts()).containsExactly("cde");
+        assertThat(LongStream.rangeClosed(1, 7).filter(getAnchor(1)::isAbsentAt))
+                .containsExactly(2L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void followsAnInsertAlthoughItsImportedDateIsAhead() {
+        createDocument("4.1M is our floor.");
+        addDatedThread(8 * 3_600_000, 1);
+        appendEdit("alice", Delta.deleteAt(0, 18), List.of());
+        appendGuess("alice", 1, Delta.insertAt(0, "4.1M is our floor."));
+        assertThat(readThreadTexts()).containsExactly("4.1M is our floor.");
+    }
+
+    /** {@code createdSeq} is 0 in a thread of release 0.5.0. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "3, 1", "3, 2"})
+    void followsARestoreOfTextThatWasDeletedBeforeItsThreadWasStarted(long createdSeq, long restoredSeq) {
+        createDocument("4.1M is our floor.");
+        appendEdit("alice", Delta.insertAt(18, "!"), List.of());
+        appendEdit("alice", Delta.deleteAt(0, 19), List.of());
+        addDatedThread(1, createdSeq);
+        appendRestore("alice", 1, restoredSeq, Delta.insertAt(0, "4.1M is our floor." + (restoredSeq == 1 ? "" : "!")));
+        assertThat(readThreadTexts()).containsExactly("4.1M is our floor.");
+    }
+
+    @Test
+    void comparesNoRestoredGuessWithAQuoteThatWasDeletedBeforeItsThreadWasStarted() {
+        createDocument("4.1M is our floor.");
+        appendEdit("alice", Delta.deleteAt(0, 18), List.of());
+        addDatedThread(0, 2);
+        advanceAnchors();
+        tracker = new AnchorTracker(threads.values(), tracker.takeDueCheckpoint(true));
+        appendGuess("sam", 2, Delta.insertAt(0, "4.1M is our floor."));
+        appendEdit("sam", Delta.deleteAt(0, 18), List.of());
+        appendRestore("alice", 1, 3, Delta.insertAt(0, "4.1M is our floor."));
+        assertThat(readThreadTexts()).containsExactly("");
+    }
+
+    /** Only in the first case does a version that sam may read prove to have the quote. */
+    @ParameterizedTest
+    @CsvSource({"alice, 4.1M, true", "alice, 3.9M, false", "sam, 4.1M, false"})
+    void comparesAQuoteAgainOnceItsDeleterHasReturnedIt(String user, String amount, boolean isFollowed) {
+        createDocument("4.1M is our floor.");
+        addThread(0, 18);
+        appendEdit("alice", Delta.deleteAt(0, 18), List.of());
+        appendEdit(
+                user,
+                Delta.insertAt(0, amount + " is our floor."),
+                List.of(new Source(0, false, Address.inVersion(1, 0, 18))));
+        appendEdit("sam", Delta.deleteAt(0, 18), List.of());
+        appendGuess("sam", 3, Delta.insertAt(0, "4.1M is our floor."));
+        assertThat(readThreadTexts()).containsExactly(isFollowed ? "4.1M is our floor." : "");
+    }
+
+    /** The result does not depend on whether the restored text equals the quote. */
+    @ParameterizedTest
+    @CsvSource({"4.1M", "3.9M"})
+    void returnsWithARestoreOfTheVersionBeforeItsDeletion(String amount) {
+        createRetypedThread(amount);
+        appendEdit("sam", Delta.deleteAt(0, 18), List.of());
+        appendRestore("sam", 2, 2, Delta.insertAt(0, amount + " is our floor."));
+        assertThat(readThreadTexts()).containsExactly(amount + " is our floor.");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The quote may be hidden text, and the anchor lacks its range in the restored version",
+            withExceptions = AssertionError.class)
+    void returnsWithARestoreOfAnEarlierVersionAfterAHiddenChangeOfItsQuote() {
+        createRetypedThread("4.1M");
+        appendEdit("sam", Delta.insertAt(18, "!"), List.of());
+        appendEdit("sam", Delta.deleteAt(0, 19), List.of());
+        appendRestore("sam", 2, 2, Delta.insertAt(0, "4.1M is our floor."));
+        assertThat(readThreadTexts()).containsExactly("4.1M is our floor.");
     }
 
     /** Threads start at different versions, and each entry changes both ends of the text. */
@@ -438,6 +531,28 @@ class AnchorTrackerTest {
         tracker.adoptAnchor(
                 new AnchorTracker(List.of(stored), Optional.empty()),
                 stored.thread().id());
+    }
+
+    /** Adds a thread on the first version, which must be "4.1M is our floor.". Every entry has the time 0. */
+    private void addDatedThread(long timeMillis, long createdSeq) {
+        var comment = new Comment(1, "sam", "Sam", timeMillis, "?", false);
+        var thread = CommentThread.createThread("", 0, 18, false, List.of(comment));
+        addThread(new StoredThread(thread, 1, "4.1M is our floor.", List.of())
+                .withActivity(new ThreadActivity(createdSeq, createdSeq, 0)));
+    }
+
+    private void createRetypedThread(String amount) {
+        createDocument("4.1M is our floor.");
+        addThread(0, 18);
+        appendEdit("alice", Delta.builder().insert(amount).delete(4).build(), List.of());
+    }
+
+    private void appendRestore(String user, long firstReadableSeq, long restoredSeq, Delta edit) {
+        appendEntry(
+                user,
+                RestoreClientId.createClientId(restoredSeq, log.size()),
+                edit,
+                Declaration.derive(log.size(), log.size()).withFirstReadableSeq(firstReadableSeq));
     }
 
     private void appendEdit(String user, Delta edit, List<Source> sources) {
