@@ -53,6 +53,8 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [docx-conversion](docx-conversion.md) | Importing Word files without changing their meaning, in bounded memory, and exporting the same bytes every time |
 | [suggestions](suggestions.md) | Tracked changes as attributes, how the owner enforces the role, and the comparison of a returned Word file |
 | [suggestion-races](suggestion-races.md) | Concurrent decisions, rejections that leave nothing, and drafts that another program has saved |
+| [archive-faults](archive-faults.md) | The archive under failed reads, clock steps and two archivers; pacing imports |
+| [revocations-at-owners](revocations-at-owners.md) | Why owners check revocations too, and when one counts as confirmed |
 
 ## Transformation, sequencing and history
 
@@ -75,6 +77,10 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [generations](generations.md) | New generations after a recovery of the coordinators; HTTP requests that name none |
 | [history](history.md) | Redlines, versions by time, freezing, and purging deleted text |
 | [redline-net-difference](redline-net-difference.md) | Redlines as a net difference in whole words |
+| [detector-segments](detector-segments.md) | The conflict detector as a function of the log, and its budget per node |
+| [repair-rule](repair-rule.md) | When the owner may delete a second copy |
+| [metered-edits](metered-edits.md) | Charging the work of edits and suggestions where it is spent |
+| [comment-turns](comment-turns.md) | Bounding the work of comments and masks |
 
 ## Gateway
 
@@ -90,6 +96,10 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [listing-and-change-feed](listing-and-change-feed.md) | Listing and a change feed without a stored index; cursors for 8,192 shards |
 | [holds-and-audit](holds-and-audit.md) | Legal holds, audit records and conditional writes |
 | [http-streams](http-streams.md) | A transport for proxies that block WebSockets |
+| [version-access](version-access.md) | One check for every request that reaches a past version |
+| [repeated-requests](repeated-requests.md) | Repeated requests whose checks are in the gateway |
+| [cursor-slots](cursor-slots.md) | Bounding and copying the stored parts of the feed's cursors |
+| [encrypted-template-entries](encrypted-template-entries.md) | Keeping the texts of a Word file's deleted parts from later readers |
 
 ## Clients and editor
 
@@ -130,6 +140,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [editor-room-latency](editor-room-latency.md) | Keystroke to paint with tables, suggestions and comments, and in a closing call of 10 minutes |
 | [editor-structure](editor-structure.md) | Tables as marks on flat lines, references, search, and what they cost per frame |
 | [sdk-entry-cost](sdk-entry-cost.md) | A constant cost per entry in a closing call: undo as spans, and watched words |
+| [sdk-resubmission](sdk-resubmission.md) | One path for refused edits, in a live document and in a recovery |
 
 ## Performance
 

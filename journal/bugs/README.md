@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers were models. [Known issues](../../docs/known-issues.md) lists those that are open.
+One file for each bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers were models. [Known issues](../../README.md#known-issues) lists those that are open.
 [Declared edits](../declared-edits.md) replaced the conflict detector of release 0.4.0, so earlier entries on conflicts and undo name classes and expected failures that are gone.
 
 | Bug | What showed |
