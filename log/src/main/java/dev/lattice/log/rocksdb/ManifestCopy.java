@@ -9,9 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import org.rocksdb.AbstractEventListener;
-import org.rocksdb.CompactionJobInfo;
-import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * A second copy of a store's manifest, without which no table file can be read. RocksDB only appends to a manifest, so the
  * copy is always a prefix of it. See journal/bugs/damaged-manifest-discards-store.md.
  */
-final class ManifestCopy extends AbstractEventListener {
+final class ManifestCopy {
     static final String FILE_PREFIX = "COPY-";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ManifestCopy.class);
@@ -27,7 +24,6 @@ final class ManifestCopy extends AbstractEventListener {
     private final Path directory;
 
     ManifestCopy(Path directory) {
-        super(EnabledEventCallback.ON_COMPACTION_COMPLETED);
         this.directory = directory;
     }
 
@@ -50,12 +46,6 @@ final class ManifestCopy extends AbstractEventListener {
         FileOperations.syncPath(temporaryFile);
         Files.move(temporaryFile, manifest, StandardCopyOption.ATOMIC_MOVE);
         FileOperations.syncPath(directory);
-    }
-
-    /** RocksDB calls this before it deletes the compaction's input files, which an earlier copy names. */
-    @Override
-    public void onCompactionCompleted(RocksDB database, CompactionJobInfo compaction) {
-        updateCopy();
     }
 
     /** A failure is only logged, because the store works without the copy, and the next call completes it. */

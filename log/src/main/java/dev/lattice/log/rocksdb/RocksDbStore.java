@@ -43,6 +43,9 @@ import org.rocksdb.WriteOptions;
  * and the log applies the others again from its journal (journal/store-without-wal.md).
  */
 public final class RocksDbStore extends RocksDbReader implements KeyValueStore, AutoCloseable {
+    /** Starts a compaction of level 0. Every flush spans all shards, so each one rewrites the whole level below it. */
+    static final int LEVEL_0_FILE_COUNT = 10;
+
     /** Small, because active documents are in the heap and the page cache holds the compressed blocks. */
     private static final long BLOCK_CACHE_BYTES = 8 << 20;
 
@@ -65,11 +68,11 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     private final FlushOptions flushOptions =
             new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
-    private RocksDbStore(Path directory, RocksDB database, Options options, ManifestCopy manifestCopy) {
+    private RocksDbStore(Path directory, RocksDB database, Options options) {
         super(database, new ReadOptions(), LostRanges.decode(null));
         this.directory = directory;
         this.options = options;
-        this.manifestCopy = manifestCopy;
+        this.manifestCopy = new ManifestCopy(directory);
         try {
             lostRanges = LostRanges.decode(get(LostRanges.createKey()));
         } catch (StorageException exception) {
@@ -101,11 +104,9 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             loadLibrary(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
             repairFiles(directory);
             Options options = adjustOptions.apply(createOptions());
-            var manifestCopy = new ManifestCopy(directory);
-            options.setListeners(List.of(manifestCopy));
-            var store = new RocksDbStore(directory, openDatabase(options, directory), options, manifestCopy);
+            var store = new RocksDbStore(directory, openDatabase(options, directory), options);
             store.populateLastLevel();
-            manifestCopy.updateCopy();
+            store.manifestCopy.updateCopy();
             return store;
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
@@ -151,11 +152,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         try {
             repairFiles(directory);
             Options options = createOptions().setCreateIfMissing(false).setParanoidChecks(false);
-            return new RocksDbStore(
-                    directory,
-                    RocksDB.openReadOnly(options, directory.toString()),
-                    options,
-                    new ManifestCopy(directory));
+            return new RocksDbStore(directory, RocksDB.openReadOnly(options, directory.toString()), options);
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
@@ -180,6 +177,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         }
     }
 
+    /** No option may call back into Java: at exit, RocksDB joins its threads, which can no longer attach to the JVM. */
     private static Options createOptions() {
         // Compaction can wait for idle cores; an edit cannot. A long backlog slows applies, and so admits fewer edits.
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
@@ -193,8 +191,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
                 .setBottommostCompressionOptions(
                         new CompressionOptions().setLevel(1).setEnabled(true))
-                // Every flush spans all shards, so each compaction of level 0 rewrites the whole level below it.
-                .setLevel0FileNumCompactionTrigger(10)
+                .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
                 .setLevel0SlowdownWritesTrigger(30)
                 .setLevel0StopWritesTrigger(48)
                 .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
@@ -286,6 +283,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             compaction.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
             compaction.setExclusiveManualCompaction(false);
             database.compactRange(database.getDefaultColumnFamily(), startKey, endKey, compaction);
+            manifestCopy.updateCopy();
         } catch (RocksDBException exception) {
             throw translateException("compaction", exception);
         }
@@ -299,7 +297,6 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         writeOptions.close();
         flushOptions.close();
         options.close();
-        manifestCopy.close();
     }
 
     /**
