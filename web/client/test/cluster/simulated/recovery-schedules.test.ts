@@ -12,7 +12,9 @@ import { SimulatedCluster, SimulatedLink } from "../../support/simulation/simula
 const getSimulator = useSimulator();
 
 const SEED_COUNT = Number(process.env.LATTICE_SCHEDULE_COUNT ?? 40);
-const SEEDS = Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index);
+/** Few schedules convert a deletion of a letter to a suggestion, and this one does. */
+const CONVERSION_SEED = 127;
+const SEEDS = [...Array.from({ length: SEED_COUNT }, (_, index) => TEST_SEED + index), CONVERSION_SEED];
 const ACTION_COUNT = 60;
 const SETTLE_MILLIS = 20_000;
 const ROLES: readonly Role[] = ["suggester", "suggester", "suggester", "editor", "editor", "commenter", "viewer"];
