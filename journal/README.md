@@ -124,6 +124,7 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [conflict-worker](conflict-worker.md) | Running the detector on the owner: when a check is due, lazy checkpoints, freezes, level 4 |
 | [level-4-conflicts](level-4-conflicts.md) | Provenances and checkpoints in records that release 0.4.0 stores and never reads |
 | [takeover-cost](takeover-cost.md) | What loads and conflict checks read after an owner change, and more frequent snapshots |
+| [thread-activity](thread-activity.md) | Who still sees a thread whose text is hidden |
 | [comments](comments.md) | Ranges by replay instead of attributes, and private threads that leave no trace |
 | [distant-edits](distant-edits.md) | Checking only the edits that are near another, from memory |
 | [detector-cost](detector-cost.md) | The CPU and garbage of the detector in a busy room, replacing a window without a replay, and the causes of false marks |
@@ -180,4 +181,5 @@ time of writing; [docs/](../docs/README.md) has the current ones. [bugs/](bugs/R
 | [manual](manual.md) | Arranging the manual by reader, and where each kind of fact belongs |
 | [real-client-benchmarks](real-client-benchmarks.md) | The SDK and a browser in the benchmark, the closing call, and a text check for overlapping deletes |
 | [local-sites](local-sites.md) | Three sites on one machine: the relays, their accuracy, and a first lost site |
+| [leads-after-0.5.0](leads-after-0.5.0.md) | Unconfirmed suspicions of the testers |
 | [promise-check](promise-check.md) | The independent black-box check of the promises, and its runs |

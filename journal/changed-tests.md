@@ -477,3 +477,73 @@ A model reader that wrote none of them. No fault test's limit, workload or seed 
 - **`PartialEdits`, `MissingScreens` and stored wordings.** No wrong answer was found by reading. Each pass of the loop in `resolvePartialEdits` lowers the window's base, so it ends.
 - **The [reload of large detectors](sequencer-live-heap.md)** is removed, and leaves no product change. **Its failure of seed 409 did not reproduce** with the recipe there: that seed passed with and without `35443466`, as did `SeedSearchTest`'s fixed seeds and 1,500 new ones. That does not explain the failure.
 - With `35443466`, 5,500 new simulator seeds and 4,000 new seeds of `ScheduleTest` passed.
+
+## Second reading of the changes after 0.5.0
+
+Each reader was a model tester that wrote none of them.
+
+### Hidden history and Word files
+
+| Change | Verdict |
+|---|---|
+| `InvalidFileTest.refusesDamagedFiles` | Justified by reports-2-6. Same code and message, for a file that uses the part |
+| SDK `comments.test.ts` | As strict. It passes `all` where it relied on the default, and `exportFile("sam", "all")` equal to `exportFile("bea")` pins the new default |
+| `Deployment` | Justified: the same draw, and level 4 keeps its 1 in 6. The highest level falls from 4 to 3 in 6, so old seeds can get another deployment |
+| `StoredFormatTest` | As strict |
+| Upgrade suite from 3758fb5e | Right for the latest release, but **less coverage**: the runbook still permits a rolling upgrade from level 4, and this change alters level 4's resume tokens. That suite no longer runs 0.4.0 beside this code. |
+| `AnchorTrackerTest` helpers | As strict: `movedSeq == 3` equals the two old assertions, and 64 characters is the product's limit |
+| `FakeSequencer`'s empty page | Justified: it mirrors `ReadRequest.readPage`. It no longer models a 0.5.0 owner |
+| `NoninterferenceTest`'s exceptions | The first two agree with limits.md. "Without `historyFrom`, the authors … and all earlier threads" is V15, but leaves those authors untested. Its deals did not reach check-leaks-1, -2, -5 and -9 |
+| `AnswerText` | Justified, with two blind spots. It deletes all times, so an earlier time that leaks in a body is not seen. A set of messages misses a leak through the *number* of `COMMENTS_CHANGED`, which a hidden thread's move now causes. Entries' times are dropped too |
+
+### The SDK
+
+| Change | Verdict |
+|---|---|
+| `suggestion-schedules.test.ts` permits rejections of formats | **Justified, but looser than needed.** It permits any rejection of `bold`, `link` or `format:`, with any code and without a rival suggestion. Two of the schedule's six kinds are links and one is bold, so an SDK that returned every resubmitted format would pass. It now requires `partly_saved`, and another author's mark for that key |
+| Letters that their tab deleted, or that a crashed tab never stored: at most once | **Justified** |
+| Stored and returned, with `partly_saved` | **Justified** as stated. But nothing checks that the log has any part of such an edit (check-sdk-6) |
+| Stored and returned, if a tab crashed before it stored the rejection | **Too wide, and since removed.** `uncertainLetters` also excuses a letter that is neither logged nor returned by the final tab (`isReturned \|\| isUncertain`). The outdated record should still deliver it. |
+| No undo | Justified for this oracle; resubmitted undos stay uncovered by it |
+| The oracle follows only inserted letters | A dropped deletion or format passed, which is how check-sdk-1 did. It now follows deletions too |
+| The token `USER/ROLE` | **As strict**; the default is unchanged |
+
+### The detector and the cost of edits
+
+| Change | Verdict |
+|---|---|
+| `HistoryFromTest.recordStream` | Justified. Notices keep their bytes and mutual order; their position among entries is no longer compared |
+| `ConflictTest.logsACheckpointOnceEditsPauseAndNotForAList` | Justified, slightly weaker: the checkpoint is not yet due at the list, so "a list does not wait for a due checkpoint" is no longer asserted here |
+| `DetectorLimitsTest` (busy room) | Weaker (twice the log, not zero replays), justified by the design. Results and heap are compared as before. It bounds the total, not "each entry" as its name says |
+| `WordingsTest` | Justified, with a new case. That `isEqualTo(whole)` does not hold in general: see check-heap-3 |
+| `ScheduleSettings` | Same draws. It adds discards, but no random schedule keeps the default budget now |
+| `ConflictCheck` | Stricter. The exemption applies only to the new comparison |
+| `Deployment` | Justified for level 6; the highest level falls from 4 to 3 in 6, so some seeds run another level |
+| `GatewayHost`, `ScriptedGateway`, `RevocationCopyTest`; `ScheduleTest`, `UndeclaredMovesTest`, `UntrustedDeclarationTest` | As strict: new roles and APIs |
+| `SuggestionVectorsTest`, `BufferedDocumentTest` | As strict |
+| `GatewayApi` timeouts; `HeavyWorkloads` accepting 409 | Looser, justified: they affect large bodies and the setup, not an oracle. The next edit and freeze still must succeed |
+| `counterLimits`, `reconnect-storm`, `ResultMerger`, `ReportFormatter` | Stricter; zero counters stay zero. The limit of 20 is loose beside the journal's "one or two" reads |
+| conformance/ | Unchanged |
+
+### The archive
+
+| Change | Verdict |
+|---|---|
+| ArchiveScheduleTest's new schedule | Stricter overall. The final assertions all remain, and it adds required times, annotations, erasure and one active archiver. Per write, the rate of failures fell from 2/40 to 2/80 (the third fault is a repetition that succeeds), and that of pauses from 1/40 to 1/320; every kind of call now has them, over more steps. Deletions, dropped logs and forced recoveries are rarer per step. Justified |
+| Even seeds may refuse times | As strict as before, when every seed could. Only 30 seeds now drop entries or force a recovery, where 60 did. The exemption covers the whole seed, not just the gap; "once restored" limits that |
+| A truncated listing of the log lasts one call | Justified: a lasting one equals a loss, and the old test had no read faults |
+| Required times end at the head's `completeMillis` | Justified. A head that stalls would require nothing during the faults, but the end asserts that it is current |
+| An offered time is now checked with `allowsIncomplete` | Justified: the state is compared as before, and odd seeds must not need the option. In even seeds, nothing checks the later deletions once `lacksLaterChanges` is true |
+| `runRounds` calls `expireObjects`; ArchiverTest, ShardLogTest | As strict. No assertion changed, and the search for erased text now includes old versions |
+| archive-8 and the deletion of partial copies had no test | Not justified. Both now have one |
+
+The random test cannot reach check-archive-1 to -4: its polls are synchronous (1), only the archivers' clocks step (2, 4), and it has no creations with credit (3).
+
+### Storage and answers
+
+| Change | Verdict |
+|---|---|
+| `RocksDbStoreTest`, `PowerLossStore.truncateManifest`, `SequencerDiskTest` | Justified, with the same assertions. Without damage to the manifest's copy they would no longer reach their code |
+| `CopyGapsTest`, `SimulatedNetwork.limitFrameBytes`, `HttpServerTest`, `RevocationCopyTest` | As strict |
+| `LostMemberReturnTest` | Justified: the survivor must have the setup's record in every case |
+| `NoninterferenceTest.useStream` | Justified alone, but `AnswerText` collects a set, so a later `COMMENTS_CHANGED` is invisible if the open has sent one |
