@@ -547,3 +547,12 @@ The random test cannot reach check-archive-1 to -4: its polls are synchronous (1
 | `CopyGapsTest`, `SimulatedNetwork.limitFrameBytes`, `HttpServerTest`, `RevocationCopyTest` | As strict |
 | `LostMemberReturnTest` | Justified: the survivor must have the setup's record in every case |
 | `NoninterferenceTest.useStream` | Justified alone, but `AnswerText` collects a set, so a later `COMMENTS_CHANGED` is invisible if the open has sent one |
+
+### Repairs
+
+| Change | Verdict |
+|---|---|
+| `returning-text.test.ts`, the paste from another tab | Justified: the old expectation required the deletion of seen text (sdk-14). As strict: exact text, and both copies marked |
+| `erasure-schedules.test.ts` | New, but one-sided: a detector that marks everything or never repairs passes. It has no moves of suggested text |
+| The regression tests that now must pass, `AnchorTrackerTest`, `SimulatedOwner` | As strict: no assertion changed |
+| `clipboard.test.ts` | Justified, and as strict: any new socket after the paste still fails. The open's second socket starts after 250 ms. Read, not run |

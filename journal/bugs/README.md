@@ -9,6 +9,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [adjacent-redline-too-large](adjacent-redline-too-large.md) | the redline of two adjacent versions got 413, "choose closer versions" |
 | [all-replicas-corrupt](all-replicas-corrupt.md) | a shard with a bad block on every replica never resumed |
 | [api-1](api-1.md) | a moved conflict landed on another number, and a freeze sealed the merge |
+| [api-2](api-2.md) | a deleted word returned without a mark when another user pasted a revision over its clause |
+| [api-2b](api-2b.md) | a deleted word returned without a mark through an offline undo |
+| [api-3](api-3.md) | a freeze was answered with 429 and had frozen the document |
+| [api-4](api-4.md) | a conflict that ended before it was stored never reopened |
+| [api-5](api-5.md) | an HTTP edit got 200 and was not applied |
+| [api-6](api-6.md) | an ended conflict reopened on unrelated text |
+| [api-7](api-7.md) | a twice restored clause was credited to the first restorer |
+| [api-8](api-8.md) | the same symbol inserted by two users was no conflict |
+| [api-9](api-9.md) | an HTML export wrote markup into a link |
 | [api-10](api-10.md) | a redline hid a deleted word, or credited a bystander |
 | [api-11](api-11.md) | after a restore, each wording of a conflict saved text that nobody wrote |
 | [api-12](api-12.md) | the conflict in a fused word was lost when its line was moved |
@@ -19,18 +28,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [api-17](api-17.md) | a repeated PUT reopened a dismissed conflict |
 | [api-18](api-18.md) | a clause that was revised and moved was not recognized as moved |
 | [api-19](api-19.md) | a redline credited an amount to a user who never wrote it |
-| [api-2](api-2.md) | a deleted word returned without a mark when another user pasted a revision over its clause |
 | [api-20](api-20.md) | a redline credited Bob's word to Alice |
 | [api-21](api-21.md) | a redline hid that a struck word was revived |
 | [api-22](api-22.md) | a wording that two users chose appeared twice |
-| [api-2b](api-2b.md) | a deleted word returned without a mark through an offline undo |
-| [api-3](api-3.md) | a freeze was answered with 429 and had frozen the document |
-| [api-4](api-4.md) | a conflict that ended before it was stored never reopened |
-| [api-5](api-5.md) | an HTTP edit got 200 and was not applied |
-| [api-6](api-6.md) | an ended conflict reopened on unrelated text |
-| [api-7](api-7.md) | a twice restored clause was credited to the first restorer |
-| [api-8](api-8.md) | the same symbol inserted by two users was no conflict |
-| [api-9](api-9.md) | an HTML export wrote markup into a link |
 | [append-lands-in-new-last-line](append-lands-in-new-last-line.md) | words appended to the last line landed in a line that another user added |
 | [appended-words-join-new-line](appended-words-join-new-line.md) | words that were appended to the last line landed in another user's new paragraph |
 | [apply-backlog-of-small-batches](apply-backlog-of-small-batches.md) | replicas with slow disks and tiny batches applied their backlog too late |
@@ -69,11 +69,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [clause-numbers-at-one-index](clause-numbers-at-one-index.md) | two typed clauses got a false mark, and two late clause numbers none |
 | [clean-stop-discards-revocations](clean-stop-discards-revocations.md) | a clean stop discarded the last 10 s of a sequencer's copy of the revocations |
 | [clients-1](clients-1.md) | a pending undo turned another user's saved `500 USD` into `00 USD` |
-| [clients-10](clients-10.md) | undo threw a `RangeError`, or blocked for minutes, after large edits |
-| [clients-11](clients-11.md) | a hung token function kept a request from ending |
-| [clients-12](clients-12.md) | another user's token gave `forbidden` instead of `user_changed` |
-| [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
-| [clients-14](clients-14.md) | a slow export neither finished nor failed |
 | [clients-2](clients-2.md) | a paste halted a gateway |
 | [clients-3](clients-3.md) | a large paste was never saved over an HTTP stream at 4 kB/s |
 | [clients-4](clients-4.md) | a reader stayed stale after a paste, with the status saved |
@@ -82,6 +77,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [clients-7](clients-7.md) | the Java client stopped after a rotation of the JWT secret |
 | [clients-8](clients-8.md) | `waitUntilSaved()` resolved although recovered edits were rejected |
 | [clients-9](clients-9.md) | recovered text was garbled if another user edited meanwhile |
+| [clients-10](clients-10.md) | undo threw a `RangeError`, or blocked for minutes, after large edits |
+| [clients-11](clients-11.md) | a hung token function kept a request from ending |
+| [clients-12](clients-12.md) | another user's token gave `forbidden` instead of `user_changed` |
+| [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
+| [clients-14](clients-14.md) | a slow export neither finished nor failed |
 | [closed-tab-loses-mark](closed-tab-loses-mark.md) | an offline undo doubled text, and its mark was lost with the tab |
 | [collision-during-freeze](collision-during-freeze.md) | a freeze sealed a collision that happened during its own wait |
 | [comment-lists-delay-changes](comment-lists-delay-changes.md) | lists of comments delayed another user's comment by 18 to 29 s |
@@ -91,12 +91,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
 | [conflict-checks-read-snapshots](conflict-checks-read-snapshots.md) | `bench reconnect-storm` counted snapshot reads |
 | [connectors-1](connectors-1.md) | a deletion that was refused with 404 later deleted a new document |
-| [connectors-10](connectors-10.md) | a viewer's token stopped the document of a typist |
-| [connectors-11](connectors-11.md) | `close()` in a status listener left a stopped document's edits to be sent |
-| [connectors-12](connectors-12.md) | `waitUntilSaved()` hung with the store, although the edits were saved |
-| [connectors-13](connectors-13.md) | the Java client never called the application's `onEmptyEdit` |
-| [connectors-14](connectors-14.md) | an abort rejected with a `DOMException` |
-| [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
 | [connectors-2](connectors-2.md) | an edit was lost by `close()` and a navigation, although there was a store |
 | [connectors-3](connectors-3.md) | a document that took its gateway over 5.5 s to load never opened |
 | [connectors-4](connectors-4.md) | opening a document as a viewer discarded that user's unsaved edits |
@@ -105,6 +99,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [connectors-7](connectors-7.md) | an expired token saved edits after a slow open |
 | [connectors-8](connectors-8.md) | a gateway's drain disconnected every typist on an HTTP stream |
 | [connectors-9](connectors-9.md) | a document of over 16 KiB never opened at 3.2 kB/s |
+| [connectors-10](connectors-10.md) | a viewer's token stopped the document of a typist |
+| [connectors-11](connectors-11.md) | `close()` in a status listener left a stopped document's edits to be sent |
+| [connectors-12](connectors-12.md) | `waitUntilSaved()` hung with the store, although the edits were saved |
+| [connectors-13](connectors-13.md) | the Java client never called the application's `onEmptyEdit` |
+| [connectors-14](connectors-14.md) | an abort rejected with a `DOMException` |
+| [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
 | [coordinator-disk-stall-unreported](coordinator-disk-stall-unreported.md) | `admin status` was healthy while the leading coordinator's disk stalled |
 | [coordinator-disks-fill](coordinator-disks-fill.md) | witness records filled the coordinators' disks while a sequencer was down |
 | [coordinator-lists-differ](coordinator-lists-differ.md) | coordinators with lists of three and five joined one quorum |
@@ -155,12 +155,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
 | [diverged-replica-never-catches-up](diverged-replica-never-catches-up.md) | the survivor of a forced recovery refused every catch-up |
 | [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
-| [drafting-D10](drafting-D10.md) | Select All and Copy in a read-only document copied the whole page, without clause numbers |
-| [drafting-D11](drafting-D11.md) | clauses pasted from another Lattice document were renumbered without a notice |
-| [drafting-D12](drafting-D12.md) | a composition over several lines took two undos |
-| [drafting-D13](drafting-D13.md) | a paste from a PDF lost everything after a `<`, and joined its paragraphs |
-| [drafting-D14](drafting-D14.md) | a link without a configured gateway blamed the connection after 30 s |
-| [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-D2](drafting-D2.md) | a pasted phrase lost its last space, or got a no-break space |
 | [drafting-D3](drafting-D3.md) | formats from a Word style were dropped in a paste |
 | [drafting-D4](drafting-D4.md) | a clause number that Word tracks as deleted was pasted as text |
@@ -169,6 +163,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-D7](drafting-D7.md) | a line's format was credited to the user who split or joined it |
 | [drafting-D8](drafting-D8.md) | an exported Hebrew sentence ran left to right |
 | [drafting-D9](drafting-D9.md) | printed pages carried the start of the token |
+| [drafting-D10](drafting-D10.md) | Select All and Copy in a read-only document copied the whole page, without clause numbers |
+| [drafting-D11](drafting-D11.md) | clauses pasted from another Lattice document were renumbered without a notice |
+| [drafting-D12](drafting-D12.md) | a composition over several lines took two undos |
+| [drafting-D13](drafting-D13.md) | a paste from a PDF lost everything after a `<`, and joined its paragraphs |
+| [drafting-D14](drafting-D14.md) | a link without a configured gateway blamed the connection after 30 s |
+| [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
 | [drag-across-table-lands-in-removed-cell](drag-across-table-lands-in-removed-cell.md) | a passage with a table that is dragged within its first line lands in a removed cell |
 | [drag-into-comment-deletes-contract-text](drag-into-comment-deletes-contract-text.md) | dragging words into a comment or the Find field deletes them from the contract |
@@ -221,8 +221,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [grouped-number-unmarked](grouped-number-unmarked.md) | changes to different groups of `1 000 000 000` merged unmarked |
 | [grown-mark-keeps-stale-text](grown-mark-keeps-stale-text.md) | an edit stopped a document's conflict checks permanently |
 | [guards-1](guards-1.md) | an edit of 4 kB put the sequencers into a crash loop |
-| [guards-10](guards-10.md) | one user's marks blocked other users' reads for 11 s |
-| [guards-11](guards-11.md) | a wording showed a clause that was deleted before its reader had access |
 | [guards-2](guards-2.md) | one late HTTP edit of 6 kB ended two sequencers |
 | [guards-3](guards-3.md) | an editor without the history permission recovered deleted text by guessing |
 | [guards-4](guards-4.md) | three legal requests stopped every sequencer, also after a restart |
@@ -231,6 +229,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [guards-7](guards-7.md) | slow readers at feature level 1 ended a gateway |
 | [guards-8](guards-8.md) | queued marks ended a gateway |
 | [guards-9](guards-9.md) | a redline ended sequencers with OutOfMemoryError |
+| [guards-10](guards-10.md) | one user's marks blocked other users' reads for 11 s |
+| [guards-11](guards-11.md) | a wording showed a clause that was deleted before its reader had access |
 | [guess-confirms-deleted-conflict](guess-confirms-deleted-conflict.md) | a paste confirms a complete guess at a deleted conflict's text |
 | [halt-during-compaction](halt-during-compaction.md) | a sequencer that stopped during a compaction never exited |
 | [handover-ends-freeze-wait](handover-ends-freeze-wait.md) | a freeze sealed a collision after its owner's stop |
@@ -516,12 +516,6 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [timely-letters-unmarked](timely-letters-unmarked.md) | simultaneous changes to one word stayed unmarked without an SDK |
 | [timeout-before-poll](timeout-before-poll.md) | a busy Java client left gateways whose heartbeats it had not read |
 | [together-1](together-1.md) | an offline undo deleted a letter that another user had saved |
-| [together-10](together-10.md) | other screens widened a selection by text typed at its start |
-| [together-11](together-11.md) | a saved deletion was reverted when another user removed and restored the text around it |
-| [together-12](together-12.md) | the rest of a sentence was saved in the next clause, with no mark |
-| [together-13](together-13.md) | no wordings were offered if an author's last key, however old, was a Backspace |
-| [together-14](together-14.md) | after her own Enter, a user typed in another user's new line |
-| [together-15](together-15.md) | Ctrl+Z removed an older piece of the user's own text |
 | [together-2](together-2.md) | undo did not bring back a word that another user's text contained |
 | [together-3](together-3.md) | the text moved under a reader in Chromium |
 | [together-4](together-4.md) | two different choices of wording ended a conflict silently |
@@ -530,6 +524,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [together-7](together-7.md) | undo of Enter joined another user's paragraph to the next, with no mark |
 | [together-8](together-8.md) | after a long reconnection, typing was saved at the end of the contract |
 | [together-9](together-9.md) | two users who each added a clause or a sentence with a number got a false conflict |
+| [together-10](together-10.md) | other screens widened a selection by text typed at its start |
+| [together-11](together-11.md) | a saved deletion was reverted when another user removed and restored the text around it |
+| [together-12](together-12.md) | the rest of a sentence was saved in the next clause, with no mark |
+| [together-13](together-13.md) | no wordings were offered if an author's last key, however old, was a Backspace |
+| [together-14](together-14.md) | after her own Enter, a user typed in another user's new line |
+| [together-15](together-15.md) | Ctrl+Z removed an older piece of the user's own text |
 | [token-expires-during-page-load](token-expires-during-page-load.md) | the token renewal tests depended on the machine's speed |
 | [token-stays-in-url](token-stays-in-url.md) | every copy put the token on the system clipboard |
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
