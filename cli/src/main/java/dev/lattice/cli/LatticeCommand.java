@@ -10,8 +10,11 @@ import dev.lattice.cli.node.SequencerCommand;
 import dev.lattice.cli.security.CredentialsCommand;
 import dev.lattice.cli.security.TokenCommand;
 import dev.lattice.cli.warmup.CreateAotCacheCommand;
+import java.io.PrintWriter;
 import java.security.Security;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -69,8 +72,17 @@ public final class LatticeCommand {
                     boolean selfExplanatory =
                             exception instanceof IllegalArgumentException || exception instanceof IllegalStateException;
                     command.getErr().println("lattice: " + (selfExplanatory ? exception.getMessage() : exception));
+                    printErrorCause(exception, command.getErr());
                     return 1;
                 });
+    }
+
+    /** Prints the stack trace of an {@link Error} in a worker thread, as the JVM does for one in the main thread. */
+    private static void printErrorCause(Exception exception, PrintWriter writer) {
+        Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+                .filter(Error.class::isInstance)
+                .findFirst()
+                .ifPresent(error -> error.printStackTrace(writer));
     }
 
     /** The JVM replaces bytes that it cannot decode, and the command would then act on another name. */
