@@ -546,7 +546,7 @@ The random test cannot reach check-archive-1 to -4: its polls are synchronous (1
 | `RocksDbStoreTest`, `PowerLossStore.truncateManifest`, `SequencerDiskTest` | Justified, with the same assertions. Without damage to the manifest's copy they would no longer reach their code |
 | `CopyGapsTest`, `SimulatedNetwork.limitFrameBytes`, `HttpServerTest`, `RevocationCopyTest` | As strict |
 | `LostMemberReturnTest` | Justified: the survivor must have the setup's record in every case |
-| `NoninterferenceTest.useStream` | Justified alone, but `AnswerText` collects a set, so a later `COMMENTS_CHANGED` is invisible if the open has sent one |
+| `NoninterferenceTest.useStream` | Justified alone, but `AnswerText` collects a set, so a later `COMMENTS_CHANGED` was invisible if the open had sent one. Those of the open are now removed |
 
 ### Repairs
 

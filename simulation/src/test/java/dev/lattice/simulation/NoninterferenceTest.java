@@ -288,9 +288,7 @@ class NoninterferenceTest {
                     0,
                     GatewayChoice.UNSTATED));
             // A new subscription announces each side, and the delays decide how many of those follow OPENED.
-            if (connection.messages.removeIf(ServerMessage.CommentsChanged.class::isInstance)) {
-                connection.messages.add(new ServerMessage.CommentsChanged());
-            }
+            connection.messages.removeIf(ServerMessage.CommentsChanged.class::isInstance);
             gateway.sendMessage(connection, new ClientMessage.RefreshToken(gateway.issueToken(reader)));
             for (String id : deal.hiddenThreadIds) {
                 gateway.sendRequest(COLLEAGUE, "PUT", SharedDeal.PATH + "/comments/" + id + "/resolution", "");
