@@ -20,6 +20,11 @@ public final class ImportCredits {
     /** An archiver that has stopped, or whose destination fails, delays creations for no longer than this. */
     static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+    /** Creations get {@link #EXTRA_CREDIT_BYTES} after this time without credit, which is before the import queue refuses them. */
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final long EXTRA_CREDIT_BYTES = 1 << 20;
+
     /** An import lasts until the creations between any two reads have been smaller than this for the timeout. */
     private static final long MIN_IMPORT_BYTES = 1 << 20;
 
@@ -36,6 +41,13 @@ public final class ImportCredits {
         long consumedBytes;
         long progressNanos;
         long importEndNanos = Long.MIN_VALUE;
+
+        /** The last time at which a creation was appended with credit. */
+        long creditedNanos;
+
+        boolean isExtraCreditDue(long nowNanos) {
+            return consumedBytes > creditBytes && nowNanos - creditedNanos >= MAX_WAIT_NANOS;
+        }
     }
 
     private final EventLoop loop;
@@ -85,10 +97,20 @@ public final class ImportCredits {
         long nowNanos = loop.getNanoTime();
         return followersByLink.values().stream()
                 .allMatch(follower -> follower.consumedBytes <= follower.creditBytes
+                        || follower.isExtraCreditDue(nowNanos)
                         || nowNanos - follower.progressNanos > PROGRESS_TIMEOUT_NANOS);
     }
 
     void consumeBytes(long byteCount) {
-        followersByLink.values().forEach(follower -> follower.consumedBytes += byteCount);
+        long nowNanos = loop.getNanoTime();
+        for (Follower follower : followersByLink.values()) {
+            if (follower.isExtraCreditDue(nowNanos)) {
+                follower.creditBytes = follower.consumedBytes + EXTRA_CREDIT_BYTES;
+            }
+            if (follower.consumedBytes <= follower.creditBytes) {
+                follower.creditedNanos = nowNanos;
+            }
+            follower.consumedBytes += byteCount;
+        }
     }
 }
