@@ -13,9 +13,11 @@ import dev.lattice.protocol.RequestKey;
 import dev.lattice.store.LogRecord;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,47 @@ class ArchiveFaultTest {
         assertThat(fixture.restoreTexts(targetMillis).texts()).containsEntry("a", "text-a\n");
     }
 
+    @Test
+    void archiverThatStartsDuringAForwardStepErasesNothing() throws Exception {
+        long targetMillis = cluster.millis();
+        cluster.typeText("a", "1");
+        fixture.runRounds(archiver, BASE_ROUND_COUNT);
+        cluster.clockOffset = Duration.ofDays(30);
+        Archiver restarted =
+                fixture.createArchiver(fixture.store, () -> cluster.instant().plus(cluster.clockOffset), () -> false);
+        fixture.runRounds(restarted, BASE_ROUND_COUNT);
+        cluster.clockOffset = Duration.ZERO;
+        fixture.runRounds(restarted, BASE_ROUND_COUNT);
+
+        assertThat(fixture.restoreTexts(targetMillis).texts()).containsEntry("a", "text-a\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2 * BASE_ROUND_COUNT})
+    void timeAfterABriefForwardStepIsRefusedIfLaterRecordsPrecedeIt(int laterRoundCount) throws Exception {
+        long beforeMillis = cluster.millis();
+        typeDuringClockStep(Duration.ofSeconds(30));
+        cluster.typeText("a", "2");
+        long targetMillis = cluster.millis();
+        fixture.runRounds(archiver, laterRoundCount);
+
+        assertThatThrownBy(() -> fixture.restoreTexts(targetMillis))
+                .hasMessageContaining("clocks may have stepped")
+                .satisfies(failure -> assertThat(
+                                ArchiveFixture.parseRestorableMillis(failure).orElseThrow())
+                        .isBetween(beforeMillis, targetMillis - 2));
+        assertThat(fixture.restoreTexts(beforeMillis).texts()).containsEntry("a", "text-a\n");
+    }
+
+    @Test
+    void recordFromALongBackwardStepRefusesNoEarlierTime() throws Exception {
+        long targetMillis = cluster.millis();
+        cluster.typeText("a", "0");
+        typeDuringClockStep(Duration.ofDays(-30));
+
+        assertThat(fixture.restoreTexts(targetMillis).texts()).containsEntry("a", "text-a\n");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void standbyReplacesAnArchiverThatReachesLessOfTheCluster(boolean reachesSequencers) throws Exception {
@@ -166,6 +209,36 @@ class ArchiveFaultTest {
         runBoth(standby, 3);
 
         assertThat(List.of(archiver.isStandby(), standby.isStandby())).containsExactly(true, false);
+        assertThat(fixture.restoreTexts(RestorePlan.LATEST).texts()).isEqualTo(cluster.getTexts());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateAnswerCausesATakeoverOnlyIfNoBytesArrive(boolean isReceiving) throws Exception {
+        var isAnswerLate = new AtomicBoolean();
+        List<Runnable> latePolls = new ArrayList<>();
+        Archiver active = fixture.createArchiver(fixture.store, cluster, poll -> {
+            if (isAnswerLate.get()) {
+                latePolls.add(poll);
+            } else {
+                poll.run();
+            }
+        });
+        fixture.runRounds(active, 5);
+        archiver.archiveLog();
+        assertThat(List.of(active.isStandby(), archiver.isStandby())).containsExactly(false, true);
+
+        isAnswerLate.set(true);
+        cluster.isReceivingLog = isReceiving;
+        cluster.typeText("a", "1");
+        for (int round = 0; round < 5; round++) {
+            fixture.runRounds(active, 1);
+            archiver.archiveLog();
+        }
+
+        assertThat(archiver.isStandby()).isEqualTo(isReceiving);
+        latePolls.forEach(Runnable::run);
+        fixture.runRounds(active, 1);
         assertThat(fixture.restoreTexts(RestorePlan.LATEST).texts()).isEqualTo(cluster.getTexts());
     }
 
@@ -300,6 +373,17 @@ class ArchiveFaultTest {
 
         assertThat(ArchiveVerifier.verifySource(catalog, fixture.tasks).problems())
                 .isEmpty();
+    }
+
+    /** More rounds with an edit follow than a restore reads ahead. */
+    private void typeDuringClockStep(Duration offset) throws InterruptedException {
+        cluster.clockOffset = offset;
+        for (int count = 0; count < 12; count++) {
+            cluster.typeText("a", "1");
+            archiver.archiveLog();
+        }
+        cluster.clockOffset = Duration.ZERO;
+        fixture.runRounds(archiver, 1);
     }
 
     private void appendHold(String documentId, long revision, boolean isActive) {

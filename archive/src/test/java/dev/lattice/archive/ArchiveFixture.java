@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -68,18 +69,22 @@ final class ArchiveFixture {
 
     /** While {@code isCutOff}, no sequencer answers this archiver. */
     Archiver createArchiver(ObjectStore destination, InstantSource wallClock, BooleanSupplier isCutOff) {
+        return createArchiver(destination, wallClock, task -> {
+            Set<String> silentNodeIds = Set.copyOf(cluster.silentNodeIds);
+            if (isCutOff.getAsBoolean()) {
+                cluster.shards.forEach(shard -> cluster.silentNodeIds.add(shard.owner));
+            }
+            task.run();
+            cluster.silentNodeIds.retainAll(silentNodeIds);
+        });
+    }
+
+    Archiver createArchiver(ObjectStore destination, InstantSource wallClock, Executor pollExecutor) {
         var environment = new ArchiverEnvironment(
                 wallClock,
                 () -> TimeUnit.MILLISECONDS.toNanos(cluster.millis()),
                 () -> new UUID(idRandom.nextLong(), idRandom.nextLong()),
-                task -> {
-                    Set<String> silentNodeIds = Set.copyOf(cluster.silentNodeIds);
-                    if (isCutOff.getAsBoolean()) {
-                        cluster.shards.forEach(shard -> cluster.silentNodeIds.add(shard.owner));
-                    }
-                    task.run();
-                    cluster.silentNodeIds.retainAll(silentNodeIds);
-                });
+                pollExecutor);
         return new Archiver(cluster, destination, settings, environment, tasks);
     }
 

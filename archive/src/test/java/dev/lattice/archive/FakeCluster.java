@@ -59,6 +59,7 @@ final class FakeCluster implements ClusterSource, InstantSource {
             Stream.generate(Shard::new).limit(CONFIG.shardCount()).toList();
     final List<StoredRevocation> revocations = new ArrayList<>();
     final Set<String> silentNodeIds = new HashSet<>();
+    boolean isReceivingLog;
     int maxPageEntryCount = Integer.MAX_VALUE;
     int shardReadCount;
 
@@ -97,7 +98,7 @@ final class FakeCluster implements ClusterSource, InstantSource {
                                 && record.documentId().equals(documentId))
                         .count();
         byte[] delta = DeltaCodec.encode(Delta.insertAt(0, seq == 1 ? text + "\n" : text));
-        byte[] entry = new Entry("user", "client", seq, nowMillis + 1, delta).toBytes();
+        byte[] entry = new Entry("user", "client", seq, nowMillis + 1 + clockOffset.toMillis(), delta).toBytes();
         appendRecord(
                 seq == 1 ? new LogRecord.Creation(documentId, 7, entry) : new LogRecord.Edit(documentId, seq, entry));
     }
@@ -181,6 +182,11 @@ final class FakeCluster implements ClusterSource, InstantSource {
                         .toList(),
                 nowMillis + clockOffset.toMillis(),
                 false);
+    }
+
+    @Override
+    public boolean isReceivingLog(String nodeId) {
+        return isReceivingLog;
     }
 
     @Override

@@ -39,6 +39,7 @@ public final class ClusterAccess implements ClusterSource, AutoCloseable {
     private final Network network;
     private final Map<MetadataTable<?>, Map<String, Object>> watchedTables = new ConcurrentHashMap<>();
     private final Map<String, SequencerConnection> idleLogConnections = new ConcurrentHashMap<>();
+    private final Map<String, SequencerConnection> latestLogConnections = new ConcurrentHashMap<>();
 
     public ClusterAccess(Ensemble ensemble, TransferSettings settings) {
         this.tasks = new ShardTaskRunner(settings);
@@ -108,6 +109,7 @@ public final class ClusterAccess implements ClusterSource, AutoCloseable {
     public LogAnswer readLog(String nodeId, AdminRequest.FollowLog request) throws InterruptedException {
         SequencerConnection connection = Objects.requireNonNullElseGet(
                 idleLogConnections.remove(nodeId), () -> new SequencerConnection(loop, network, getNode(nodeId)));
+        latestLogConnections.put(nodeId, connection);
         SequencerConnection unusedConnection = connection;
         try {
             LogAnswer answer = LogAnswer.readFrom(connection.sendRequest(request));
@@ -118,6 +120,12 @@ public final class ClusterAccess implements ClusterSource, AutoCloseable {
                 unusedConnection.close();
             }
         }
+    }
+
+    @Override
+    public boolean isReceivingLog(String nodeId) {
+        SequencerConnection connection = latestLogConnections.get(nodeId);
+        return connection != null && connection.isReceiving();
     }
 
     @Override

@@ -38,6 +38,9 @@ public interface ClusterSource {
     /** Throws an {@link IllegalStateException} if the node does not answer. */
     LogAnswer readLog(String nodeId, AdminRequest.FollowLog request) throws InterruptedException;
 
+    /** Returns whether bytes of an answer to {@link #readLog} have just arrived from the node. */
+    boolean isReceivingLog(String nodeId);
+
     /** Returns the IDs of the shard's replicas, with its owner. */
     List<String> listReplicas(int shard);
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class SequencerConnection implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_IDLE_POLL_COUNT = 15;
+    private static final Duration MAX_RECEIVE_GAP = Duration.ofSeconds(2);
     private static final byte[] CLOSED = {};
 
     private final EventLoop loop;
@@ -30,6 +31,9 @@ public final class SequencerConnection implements AutoCloseable {
 
     /** Confined to the event loop. */
     private long readCount;
+
+    private volatile long receivingEndNanos = System.nanoTime();
+
     /** Holds one response, and the closure after it. */
     private final BlockingQueue<byte[]> responses = new ArrayBlockingQueue<>(2);
 
@@ -51,6 +55,7 @@ public final class SequencerConnection implements AutoCloseable {
             @Override
             public void onBytesReceived(Link source) {
                 readCount++;
+                receivingEndNanos = System.nanoTime() + MAX_RECEIVE_GAP.toNanos();
             }
 
             @Override
@@ -70,6 +75,11 @@ public final class SequencerConnection implements AutoCloseable {
 
     String getNodeId() {
         return nodeId;
+    }
+
+    /** Returns whether bytes have arrived within {@link #MAX_RECEIVE_GAP}. Thread-safe. */
+    boolean isReceiving() {
+        return System.nanoTime() - receivingEndNanos < 0;
     }
 
     /** Returns the result of {@code request}. After a {@link RetryableException}, use a new connection. */

@@ -53,6 +53,9 @@ public final class RestorePlan implements AutoCloseable {
     /** A record can be committed, and so archived, this long after its time. */
     private static final long MAX_COMMIT_DELAY_MILLIS = 5_000;
 
+    /** The log is read this far beyond the target's apparent end, which a forward step of the cluster's clocks may have caused. */
+    private static final long MAX_CLOCK_STEP_DURATION_MILLIS = 3_600_000;
+
     private final Catalog catalog;
     private final long targetMillis;
     private final List<Integer> selectedShards;
@@ -69,6 +72,11 @@ public final class RestorePlan implements AutoCloseable {
 
     /** Whether any shard has shown a record from well after the target. */
     private boolean hasPassedTarget;
+
+    /** The times of the last segment that was read, and of the last one whose entries were needed. */
+    private long lastSegmentMillis;
+
+    private long lastNeededSegmentMillis;
 
     private RestorePlan(Catalog catalog, long targetMillis, List<Integer> selectedShards, boolean allowsIncomplete) {
         this.catalog = catalog;
@@ -252,7 +260,9 @@ public final class RestorePlan implements AutoCloseable {
                 logsByShard.values().stream()
                         .mapToLong(log -> catalog.findReplayStart(log.getBase().manifest()))
                         .reduce(laterChangesStart, Math::min),
-                sequence -> sequence >= laterChangesStart || needsEntries(),
+                sequence -> sequence >= laterChangesStart
+                        || needsEntries()
+                        || lastSegmentMillis - lastNeededSegmentMillis < MAX_CLOCK_STEP_DURATION_MILLIS,
                 step -> {
                     addStep(step);
                     if (step.sequence() >= laterChangesStart) {
@@ -351,6 +361,10 @@ public final class RestorePlan implements AutoCloseable {
         problems.addAll(step.problems());
         for (Segment segment : step.segments()) {
             featureLevel = Math.max(featureLevel, segment.featureLevel());
+            lastSegmentMillis = segment.timeMillis();
+            if (needsEntries()) {
+                lastNeededSegmentMillis = lastSegmentMillis;
+            }
             Map<Integer, LogPage> pages = new HashMap<>();
             segment.pages().forEach(page -> pages.put(page.shard(), page));
             logsByShard.forEach((shard, log) -> log.addSegment(segment, pages.get(shard)));
@@ -382,9 +396,10 @@ public final class RestorePlan implements AutoCloseable {
                 .flatMap(log -> log.findUndatedChange().stream())
                 .map(change -> "A comment, name or mark of document %s has changed after %s, in a record without a time"
                         .formatted(change.documentId(), Instant.ofEpochMilli(change.afterMillis())));
+        Stream<String> clockSteps = logsByShard.values().stream().flatMap(log -> log.describeClockStep().stream());
         return "%s%s cannot be restored to %s, because it lacks data of %d shards. %s With --allow-incomplete, each shard is restored as far as possible."
                 .formatted(
-                        formatProblems(Stream.concat(listProblems().stream(), undatedChanges)
+                        formatProblems(Stream.concat(listProblems().stream(), Stream.concat(undatedChanges, clockSteps))
                                 .toList()),
                         catalog.store().getLocation(""),
                         target,

@@ -10,6 +10,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.sequencer.admin.LogPage;
 import dev.lattice.store.LogRecord;
 import dev.lattice.store.RecordTimes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the entries of one shard that follow a base copy, up to the time of a restore, from the segments in order. */
 final class ShardLog {
+    /** Unless the cluster's clocks step, no record is dated this long before its predecessor. */
+    private static final long MAX_REORDERING_MILLIS = 5_000;
+
     private final Catalog.Base base;
     private final long targetMillis;
     private final SpillFile spillFile;
@@ -47,6 +51,14 @@ final class ShardLog {
     /** Whether a record from after the target has ended the collection. */
     private boolean isFinished;
 
+    /** The index and the time of that record. */
+    private long endIndex;
+
+    private long endMillis;
+
+    /** The earliest time up to the target that a record after that one has. Either record may have the wrong time. */
+    private long reorderedMillis = Long.MAX_VALUE;
+
     /** A change of {@code documentId} that was committed after {@code afterMillis}. */
     record UndatedChange(String documentId, long afterMillis) {}
 
@@ -71,7 +83,19 @@ final class ShardLog {
 
     /** Returns the time before which no entry is missing. */
     long getCompleteMillis() {
-        return undatedChange == null ? completeMillis : Math.min(completeMillis, undatedChange.afterMillis());
+        long orderedMillis = Math.min(completeMillis, reorderedMillis - 1);
+        return undatedChange == null ? orderedMillis : Math.min(orderedMillis, undatedChange.afterMillis());
+    }
+
+    /** Returns a description of the records whose order contradicts their times, if the target is between those. */
+    Optional<String> describeClockStep() {
+        return reorderedMillis == Long.MAX_VALUE
+                ? Optional.empty()
+                : Optional.of("The cluster's clocks may have stepped: in shard=%d, a record of %s follows one of %s"
+                        .formatted(
+                                base.copy().shard(),
+                                Instant.ofEpochMilli(reorderedMillis),
+                                Instant.ofEpochMilli(endMillis)));
     }
 
     Optional<UndatedChange> findUndatedChange() {
@@ -96,6 +120,9 @@ final class ShardLog {
     void addSegment(Segment segment, @Nullable LogPage page) {
         ShardCursor cursor = segment.cursors().get(base.copy().shard());
         long recoveryEpoch = base.copy().cursor().recoveryEpoch();
+        if (isFinished && page != null && page.recoveryEpoch() == recoveryEpoch) {
+            LogPage.visitEntries(page.entries(), this::checkLaterEntry);
+        }
         if (isFinished || !cursor.isKnown() || cursor.recoveryEpoch() < recoveryEpoch) {
             return;
         }
@@ -155,7 +182,11 @@ final class ShardLog {
     }
 
     private void addEntryByTime(LogEntry entry) {
-        if (isFinished || entry.index() <= index) {
+        if (isFinished) {
+            checkLaterEntry(entry);
+            return;
+        }
+        if (entry.index() <= index) {
             return;
         }
         LogRecord record = LogRecord.decode(entry.payload());
@@ -171,8 +202,24 @@ final class ShardLog {
             keepUndatedEntries();
         } else {
             isFinished = true;
+            endIndex = entry.index();
+            endMillis = timeMillis.getAsLong();
             completeMillis = Math.max(completeMillis, targetMillis);
             undatedEntries.clear();
+        }
+    }
+
+    private void checkLaterEntry(LogEntry entry) {
+        if (entry.index() <= endIndex) {
+            return;
+        }
+        // A record that is also dated before the collected ones has the wrong time itself.
+        long minMillis = Math.max(lastRecordMillis, base.copy().cursor().completeMillis()) - MAX_REORDERING_MILLIS;
+        long maxMillis = Math.min(targetMillis, endMillis - MAX_REORDERING_MILLIS);
+        long timeMillis = RecordTimes.findTimeMillis(LogRecord.decode(entry.payload()), entry.payload())
+                .orElse(Long.MAX_VALUE);
+        if (timeMillis >= minMillis && timeMillis <= maxMillis) {
+            reorderedMillis = Math.min(reorderedMillis, timeMillis);
         }
     }
 

@@ -268,7 +268,7 @@ public final class Archiver {
             }
         };
         try {
-            expiry.deleteExpiredObjects(nowMillis, onProblem);
+            expiry.deleteExpiredObjects(nowMillis, time.isConfirmed(), onProblem);
         } catch (IOException failure) {
             onProblem.accept(describeFailure(failure));
         }

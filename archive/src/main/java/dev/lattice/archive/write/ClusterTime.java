@@ -29,6 +29,7 @@ final class ClusterTime {
     private final long confirmationNanos;
     private final Map<String, Sample> samplesByNode = new HashMap<>();
     private final ArrayDeque<Reading> recentReadings = new ArrayDeque<>();
+    private long firstReadingNanos;
 
     ClusterTime(ArchiverEnvironment environment, Duration retention) {
         this.environment = environment;
@@ -72,11 +73,19 @@ final class ClusterTime {
         long nowNanos = environment.getNanoTime();
         // A single sequencer is no majority.
         long limitMillis = samplesByNode.size() == 1 ? environment.wallClock().millis() : Long.MAX_VALUE;
+        if (recentReadings.isEmpty()) {
+            firstReadingNanos = nowNanos;
+        }
         recentReadings.removeIf(reading -> nowNanos - reading.nanos() > confirmationNanos);
         recentReadings.add(new Reading(Math.min(limitMillis, getTimeMillis()), nowNanos));
         return recentReadings.stream()
                 .mapToLong(reading -> reading.timeMillis() + TimeUnit.NANOSECONDS.toMillis(nowNanos - reading.nanos()))
                 .min();
+    }
+
+    /** Returns whether the readings of {@link #findConfirmedMillis} span its confirmation time. The first may be during a step. */
+    synchronized boolean isConfirmed() {
+        return !recentReadings.isEmpty() && recentReadings.getLast().nanos() - firstReadingNanos >= confirmationNanos;
     }
 
     private long[] estimateTimes(ToLongFunction<Sample> getReadNanos) {

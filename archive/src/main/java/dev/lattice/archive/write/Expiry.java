@@ -74,8 +74,13 @@ final class Expiry {
         return damage;
     }
 
-    /** Runs one pass. {@code problemListener} learns at once of each damaged object and failed deletion, after which the pass continues. */
-    void deleteExpiredObjects(long nowMillis, Consumer<String> problemListener) throws IOException {
+    /**
+     * Runs one pass. {@code problemListener} learns at once of each damaged object and failed deletion, after which the pass continues.
+     *
+     * @param isTimeConfirmed if false, {@code nowMillis} may be too late, and nothing expires
+     */
+    void deleteExpiredObjects(long nowMillis, boolean isTimeConfirmed, Consumer<String> problemListener)
+            throws IOException {
         onProblem = problemListener;
         intactByKey.clear();
         Catalog catalog = Catalog.readArchive(store);
@@ -93,8 +98,9 @@ final class Expiry {
         Predicate<String> isExpired = createExpiryFilter(catalog, firstBases);
         checkSuspectFiles(catalog, keys, isExpired);
         // The first bases are read only if their predecessors would be deleted.
-        boolean hasExpiredObjects = keys.stream().anyMatch(isExpired)
-                || !listExpiredVersions(isExpired).isEmpty();
+        boolean hasExpiredObjects = isTimeConfirmed
+                && (keys.stream().anyMatch(isExpired)
+                        || !listExpiredVersions(isExpired).isEmpty());
         if (hasExpiredObjects) {
             firstBases = selectIntactBases(candidatesByShard);
             isExpired = createExpiryFilter(catalog, firstBases);
@@ -110,7 +116,13 @@ final class Expiry {
         }
         // The head has no text, so a lock on its versions is no problem.
         deleteVersions(store.listOldVersions(ArchiveHead.KEY), problem -> LOGGER.debug("{}", problem));
-        checkErasurePeriod(catalog, isExpired, nowMillis);
+        if (isTimeConfirmed) {
+            checkErasurePeriod(
+                    catalog, isExpired, nowMillis, "a shard has no later intact one from before the retention period");
+        } else {
+            checkErasurePeriod(
+                    catalog, key -> false, nowMillis, "the archiver has not run long enough to confirm the time");
+        }
     }
 
     /** Returns them newest first. A copy that follows one from after the horizon has a wrong time, unless that one has. */
@@ -255,7 +267,7 @@ final class Expiry {
         }
     }
 
-    private void checkErasurePeriod(Catalog catalog, Predicate<String> isExpired, long nowMillis) {
+    private void checkErasurePeriod(Catalog catalog, Predicate<String> isExpired, long nowMillis, String reason) {
         Instant limit = Instant.ofEpochMilli(nowMillis)
                 .minus(settings.retention()
                         .plus(settings.baseInterval().multipliedBy(2))
@@ -264,8 +276,7 @@ final class Expiry {
                 .filter(manifest -> !isExpired.test(Catalog.BASES_DIRECTORY + "/" + manifest.backupId()))
                 .filter(manifest -> Instant.parse(manifest.startedAt()).isBefore(limit))
                 .min(Comparator.comparingLong(BaseManifest::firstSequence));
-        overdue.ifPresent(manifest -> onProblem.accept(
-                "The base copy of %s is overdue, but a shard has no later intact one from before the retention period"
-                        .formatted(manifest.startedAt())));
+        overdue.ifPresent(manifest ->
+                onProblem.accept("The base copy of %s is overdue, but %s".formatted(manifest.startedAt(), reason)));
     }
 }

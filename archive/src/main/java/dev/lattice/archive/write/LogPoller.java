@@ -103,6 +103,12 @@ final class LogPoller {
                 .toList();
     }
 
+    /** Returns whether the answer of the shard's owner is late, but its bytes are arriving. */
+    boolean isReceivingAnswer(int shard) {
+        String nodeId = cluster.getOwner(shard);
+        return pollsByNode.containsKey(nodeId) && cluster.isReceivingLog(nodeId);
+    }
+
     private Poll startPoll(Callable<List<Answer>> readAnswers) {
         var answers = new FutureTask<>(readAnswers);
         environment.pollExecutor().execute(answers);

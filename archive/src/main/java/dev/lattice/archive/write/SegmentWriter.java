@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,10 @@ final class SegmentWriter {
     record Position(
             long lastSequence, List<ShardCursor> cursors, long lastChangeSequence, long lostSequence, long loadCount) {}
 
-    /** @param hasBacklog whether an owner has more entries than its answer held */
+    /**
+     * @param answeredShards the shards whose owners have answered, or whose answers are arriving
+     * @param hasBacklog whether an owner has more entries than its answer held
+     */
     record Round(BitSet answeredShards, boolean hasBacklog, boolean isImporting) {}
 
     private final ClusterSource cluster;
@@ -140,6 +144,8 @@ final class SegmentWriter {
                 pages.add(page);
             }
         }
+        // On a slow link an answer takes many rounds, and a takeover would discard it.
+        IntStream.range(0, cursors.size()).filter(poller::isReceivingAnswer).forEach(answeredShards::set);
         if (hasBacklog) {
             // The owners read while this segment is written. If that fails, their answers match no cursor.
             poller.startPolls(List.copyOf(cursors), maxRoundBytes);
