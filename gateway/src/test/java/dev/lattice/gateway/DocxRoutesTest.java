@@ -11,9 +11,13 @@ import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.ConversionQueues;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.comment.Comment;
+import dev.lattice.protocol.comment.CommentThread;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.MemoryBudget;
 import java.io.ByteArrayOutputStream;
@@ -68,6 +72,25 @@ class DocxRoutesTest {
 
         assertThat(sendRequest("GET", PATH, Map.of(), new byte[0]).status()).isEqualTo(404);
         assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void reportsNoOmissionOfCommentsWhoseOutcomeIsUnknown() {
+        var comment = new Comment(1, "bob", "Bob", 1_000, "Why?", false);
+        var file = new ByteArrayOutputStream();
+        DocxExport.writeFile(
+                Delta.insertAt(0, "Pay 100\n").getComponents(),
+                List.of(CommentThread.createThread(CommentThread.SHARED, 0, 3, false, List.of(comment))),
+                Map.of(),
+                file,
+                byteCount -> {});
+        fixture.first.forcedResponses.add(new DocumentResponse.Committed(1));
+        fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OUTCOME_UNKNOWN, "unknown", 0));
+
+        ApiResponse response = sendRequest("PUT", PATH, Map.of(), file.toByteArray());
+
+        assertThat(response.status()).isEqualTo(503);
+        assertThat(readText(response)).contains("its comments may not be");
     }
 
     private static byte[] createFile(String text) {

@@ -57,6 +57,19 @@ class PreconditionTest {
     }
 
     @Test
+    void repeatedWritePassesConditionThatNamesItsOwnVersion() {
+        var edit = fixture.createRequest("POST /v1/documents/{id}/edits")
+                .withHeader(HEADER, currentTag.replace("-2", "-3"));
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(getOutcome(fixture.sendRequest(ADMIN, edit.withHeader("Idempotency-Key", "key"))))
+                    .isEqualTo("ok");
+        }
+        assertThat(getOutcome(fixture.sendRequest(ADMIN, edit.withHeader("Idempotency-Key", "other"))))
+                .isEqualTo("precondition_failed");
+    }
+
+    @Test
     void refusalOutlastsVersionOfItsCondition() {
         var deletion = fixture.createRequest("DELETE /v1/documents/{id}")
                 .withHeader(HEADER, currentTag)

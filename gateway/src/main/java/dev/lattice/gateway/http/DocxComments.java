@@ -114,7 +114,7 @@ final class DocxComments {
                     if (!isTextSaved || refusal.getCode() == ErrorCode.DOCUMENT_DELETED) {
                         throw refusal;
                     }
-                    if (!refusal.getCode().isRetryable()) {
+                    if (!refusal.getCode().isRetryable() && !refusal.getCode().isServerError()) {
                         return false;
                     }
                     // A 4xx would promise that nothing changed.

@@ -49,8 +49,7 @@ final class IfNoneMatch {
         }
         CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
         for (EntityTag tag : tags) {
-            result = result.thenCompose(passed -> call.getVersions()
-                    .wasCurrent(tag.seq(), tag.generation())
+            result = result.thenCompose(passed -> matchesTag(call.getVersions(), tag)
                     .exceptionally(failure -> {
                         RefusalException refusal = HttpApi.toRefusal(failure);
                         if (refusal.getCode().isRetryable()) {
@@ -66,6 +65,14 @@ final class IfNoneMatch {
                     }));
         }
         return result;
+    }
+
+    /** A version that did not exist at an earlier attempt may be the one that this write has created. */
+    private static CompletableFuture<Boolean> matchesTag(VersionAccess versions, EntityTag tag) {
+        return versions.wasFuture(tag.seq(), tag.generation())
+                .thenCompose(wasFuture -> wasFuture
+                        ? CompletableFuture.completedFuture(false)
+                        : versions.wasCurrent(tag.seq(), tag.generation()));
     }
 
     private static RefusalException createRefusal() {

@@ -32,6 +32,8 @@ final class VersionAccess {
 
     private static final int CURRENT_VERSION_STEP = 257;
 
+    private static final int FUTURE_VERSION_STEP = 258;
+
     /** Their values are from a fixed list. Any other string value may be confidential. */
     private static final Set<String> ENUM_KEYS =
             Set.of("script", "block", "align", "refForm", "merged", "removed", "break");
@@ -145,23 +147,35 @@ final class VersionAccess {
 
     /**
      * Returns whether version {@code seq} is the current one, or was at an earlier attempt under this call's Idempotency-Key, which may
-     * itself have made it past. The owner's logged refusal of the next version is the record of that.
+     * itself have made it past.
      *
      * @param generation 0 for any
      */
     CompletableFuture<Boolean> wasCurrent(long seq, long generation) {
-        RequestKey key =
-                findKey(CURRENT_VERSION_STEP, new ByteWriter().writeVarint(seq).writeVarint(generation));
+        return testHead(findVersionKey(CURRENT_VERSION_STEP, seq, generation), generation, seq, seq + 1);
+    }
+
+    /** Returns whether version {@code seq} did not exist yet at some attempt under this call's Idempotency-Key. False without one. */
+    CompletableFuture<Boolean> wasFuture(long seq, long generation) {
+        RequestKey key = findVersionKey(FUTURE_VERSION_STEP, seq, generation);
+        return key == null ? CompletableFuture.completedFuture(false) : testHead(key, generation, 0, seq);
+    }
+
+    /**
+     * Returns whether the head is at least {@code minSeq} and below {@code futureSeq}, or was so at an earlier attempt under {@code key}.
+     * The owner's logged refusal of {@code futureSeq} is the record of that.
+     */
+    private CompletableFuture<Boolean> testHead(
+            @Nullable RequestKey key, long generation, long minSeq, long futureSeq) {
         return sender.sendUnchecked(DocumentRequest.ReadEntries.HEAD, key)
                 .thenApply(DocumentResponse.Entries.class::cast)
-                .thenCompose(head -> {
-                    boolean isCurrent = head.findHeadSeq().equals(OptionalLong.of(seq))
-                            && (generation == 0 || generation == head.generation());
-                    return isCurrent && key != null
-                            ? sender.sendUnchecked(new DocumentRequest.ReadContent(seq + 1), key)
-                                    .thenApply(nextVersion -> false)
-                            : CompletableFuture.completedFuture(isCurrent);
-                })
+                .thenCompose(head -> generation == 0 || generation == head.generation()
+                        ? readHeadSeq(head).thenApply(headSeq -> minSeq <= headSeq && headSeq < futureSeq)
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(isInRange -> isInRange && key != null
+                        ? sender.sendUnchecked(new DocumentRequest.ReadContent(futureSeq), key)
+                                .thenApply(version -> false)
+                        : CompletableFuture.completedFuture(isInRange))
                 .exceptionally(failure -> {
                     RefusalException refusal = HttpApi.toRefusal(failure);
                     if (refusal.getCode() != ErrorCode.FUTURE_SEQ) {
@@ -169,6 +183,15 @@ final class VersionAccess {
                     }
                     return true;
                 });
+    }
+
+    /** During a rolling upgrade, an owner of release 0.5.0 states its head only with the content. */
+    private CompletableFuture<Long> readHeadSeq(DocumentResponse.Entries head) {
+        OptionalLong headSeq = head.findHeadSeq();
+        return headSeq.isPresent()
+                ? CompletableFuture.completedFuture(headSeq.getAsLong())
+                : sender.sendUnchecked(new DocumentRequest.ReadContent(0), null)
+                        .thenApply(current -> ((DocumentResponse.Content) current).seq());
     }
 
     /** Returns a page of all authors. The caller may get only the names of users whose IDs it cannot have guessed. */
@@ -184,6 +207,10 @@ final class VersionAccess {
                         new DocumentRequest.ReadContent(seq),
                         findKey(BASE_VERSION_STEP, new ByteWriter().writeVarint(seq))))
                 .thenApply(DocumentResponse.Content.class::cast);
+    }
+
+    private @Nullable RequestKey findVersionKey(int step, long seq, long generation) {
+        return findKey(step, new ByteWriter().writeVarint(seq).writeVarint(generation));
     }
 
     private @Nullable RequestKey findKey(int step, ByteWriter arguments) {
