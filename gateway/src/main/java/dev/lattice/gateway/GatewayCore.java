@@ -180,11 +180,13 @@ public final class GatewayCore {
 
     private void applyRevocations(List<Revocation> update) {
         List<Revocation> added = revocations.addRevocations(update);
-        List<Revocation> extended = added.stream()
-                .flatMap(revocation -> authenticator.getFutureTokens().extendRevocation(revocation).stream())
-                .toList();
-        revocations.addRevocations(extended);
-        if (!added.isEmpty()) {
+        long nowMillis = clock.getTimeMillis();
+        // A revocation that an earlier extension covers is not among the added ones, but may need an extension of its
+        // own.
+        List<Revocation> extended = revocations.addRevocations(update.stream()
+                .flatMap(revocation -> authenticator.getFutureTokens().extendRevocation(revocation, nowMillis).stream())
+                .toList());
+        if (!added.isEmpty() || !extended.isEmpty()) {
             hub.closeRevokedSessions();
         }
         extended.forEach(this::publishRevocation);

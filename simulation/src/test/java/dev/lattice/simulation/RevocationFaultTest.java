@@ -18,8 +18,10 @@ import dev.lattice.simulation.cluster.Host;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.testkit.SimulatedCoordinator;
 import dev.lattice.testkit.SimulatedNetwork;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed revocation holds whichever node was cut off. */
 class RevocationFaultTest {
@@ -123,8 +126,7 @@ class RevocationFaultTest {
         fixture.requireSuccess(createGrant(issuedAtMillis), "GET", RouteFixture.PATH, "");
         gateway.runFor(Duration.ofMillis(100));
 
-        fixture.requireSuccess(ADMIN, "POST", "/v1/revocations", "{\"user\": \"dan\"}");
-        gateway.runFor(Duration.ofSeconds(1));
+        long requestMillis = revokeUser();
 
         assertThat(gateway.sendRequest(createGrant(issuedAtMillis), "GET", RouteFixture.PATH, "")
                         .status())
@@ -133,8 +135,71 @@ class RevocationFaultTest {
                         .getRecords(MetadataTable.REVOCATIONS)
                         .values())
                 .flatMap(bucket -> bucket.value().listRevocations())
-                .containsExactly(new Revocation("dan", "*", issuedAtMillis + 1));
+                .containsExactly(
+                        new Revocation("dan", "*", requestMillis), new Revocation("dan", "*", issuedAtMillis + 1));
         fixture.requireSuccess(createGrant(issuedAtMillis + 1_000), "GET", RouteFixture.PATH, "");
+    }
+
+    @Test
+    void secondRevocationCoversTokenThatWasUsedAfterFirst() {
+        useFutureToken();
+        revokeUser();
+        Grant secondToken = useFutureToken();
+
+        revokeUser();
+
+        assertThat(readStatus(secondToken)).isEqualTo(401);
+        useFutureToken();
+    }
+
+    @Test
+    void repeatedRevocationSparesTokenThatWasUsedAfterFirstAttempt() {
+        var request = new RouteFixture.Request(
+                "POST",
+                "/v1/revocations",
+                Map.of("Idempotency-Key", "key"),
+                "{\"user\": \"dan\"}".getBytes(StandardCharsets.UTF_8));
+        useFutureToken();
+        ApiResponse first = fixture.sendRequest(ADMIN, request);
+        gateway.runFor(Duration.ofSeconds(1));
+        Grant laterToken = useFutureToken();
+
+        ApiResponse repeated = fixture.sendRequest(ADMIN, request);
+        gateway.runFor(Duration.ofSeconds(1));
+
+        assertThat(RouteFixture.parseBody(repeated)).isEqualTo(RouteFixture.parseBody(first));
+        assertThat(readStatus(laterToken)).isEqualTo(200);
+    }
+
+    @Test
+    void lateExtensionSparesTokenThatWasIssuedAfterConfirmation() {
+        assertThat(readStatusAfterLateExtension(Duration.ofSeconds(2))).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "check-answers-2: an extension that arrives after its own date cannot be told from a request",
+            withExceptions = AssertionError.class)
+    void extensionAfterItsOwnDateSparesTokenThatWasIssuedAfterConfirmation() {
+        assertThat(readStatusAfterLateExtension(Duration.ofSeconds(50))).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "check-answers-2: a confirmation does not wait for the gateways' extensions",
+            withExceptions = AssertionError.class)
+    void confirmedRevocationCoversTokenThatOnlyUnreachableGatewayHasSeen() {
+        Grant token = useFutureToken();
+        cluster.getSequencers().forEach(host -> network.partitionHosts(gateway.process.getHost(), host.getName()));
+
+        revokeThroughOtherGateway(new Revocation(token.user(), "*", gateway.getWallClockMillis()));
+        gateway.runFor(Duration.ofSeconds(2));
+
+        assertThat(cluster.getCoordinator()
+                        .getRecords(MetadataTable.REVOCATIONS)
+                        .values())
+                .flatMap(bucket -> bucket.value().listRevocations())
+                .anyMatch(revocation -> revocation.issuedBeforeMillis() > token.issuedAtMillis());
     }
 
     /** A conversion reads no document. */
@@ -146,6 +211,36 @@ class RevocationFaultTest {
         return new Grant("dan", "Dan", "*", Role.EDITOR, false, Long.MAX_VALUE, issuedAtMillis, 0);
     }
 
+    /** Returns the status for a token issued after a revocation that another gateway extends after {@code delay}. */
+    private int readStatusAfterLateExtension(Duration delay) {
+        var extension = new Revocation("dan", "*", gateway.getWallClockMillis() + 45_001);
+        revokeUser();
+        Grant laterToken = useFutureToken();
+        gateway.runFor(delay);
+        revokeThroughOtherGateway(extension);
+        gateway.runFor(Duration.ofSeconds(1));
+        return readStatus(laterToken);
+    }
+
+    /** Returns a used token of user {@code dan}, whose issuer's clock is 45 s ahead. */
+    private Grant useFutureToken() {
+        Grant token = createGrant(gateway.getWallClockMillis() + 45_000);
+        fixture.requireSuccess(token, "GET", RouteFixture.PATH, "");
+        gateway.runFor(Duration.ofMillis(100));
+        return token;
+    }
+
+    private int readStatus(Grant token) {
+        return gateway.sendRequest(token, "GET", RouteFixture.PATH, "").status();
+    }
+
+    /** Revokes the tokens of user {@code dan}, waits for the extension, and returns the confirmed {@code issuedBefore}. */
+    private long revokeUser() {
+        ApiResponse response = fixture.requireSuccess(ADMIN, "POST", "/v1/revocations", "{\"user\": \"dan\"}");
+        gateway.runFor(Duration.ofSeconds(1));
+        return RouteFixture.parseBody(response).path("issuedBefore").asLong();
+    }
+
     /** Revokes {@link #ADMIN} through another gateway, while the scripted one is cut off from the sequencers. */
     private void revokeDuringCut() {
         cluster.getSequencers().forEach(host -> network.partitionHosts(gateway.process.getHost(), host.getName()));
@@ -153,8 +248,11 @@ class RevocationFaultTest {
     }
 
     private void revokeThroughOtherGateway() {
+        revokeThroughOtherGateway(new Revocation(ADMIN.user(), "*", gateway.getWallClockMillis()));
+    }
+
+    private void revokeThroughOtherGateway(Revocation revocation) {
         var answer = new CompletableFuture<DocumentResponse>();
-        var revocation = new Revocation(ADMIN.user(), "*", gateway.getWallClockMillis());
         cluster.getGateways()
                 .get(0)
                 .revokeTokens(

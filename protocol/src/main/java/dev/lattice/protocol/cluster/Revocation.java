@@ -12,6 +12,9 @@ import dev.lattice.protocol.codec.Encodable;
 public record Revocation(String user, String documentId, long issuedBeforeMillis) implements Encodable {
     public static final String ALL_DOCUMENTS = "*";
 
+    /** The cluster's clock is no more precise. */
+    public static final long CLOCK_TOLERANCE_MILLIS = 1_000;
+
     public static Revocation readFrom(ByteReader reader) {
         return new Revocation(reader.readString(), reader.readString(), reader.readVarint());
     }
@@ -21,6 +24,11 @@ public record Revocation(String user, String documentId, long issuedBeforeMillis
         return user.equals(other.user)
                 && (documentId.equals(ALL_DOCUMENTS) || documentId.equals(other.documentId))
                 && issuedBeforeMillis >= other.issuedBeforeMillis;
+    }
+
+    /** Returns whether this is dated after {@code nowMillis}, as only a gateway's extension of a requested revocation is. */
+    public boolean isExtension(long nowMillis) {
+        return issuedBeforeMillis > nowMillis + CLOCK_TOLERANCE_MILLIS;
     }
 
     @Override

@@ -47,7 +47,18 @@ public record RevocationBucket(List<StoredRevocation> revocations) {
 
     /** Returns the stored revocation that makes {@code requested} unnecessary. */
     public Optional<StoredRevocation> findFulfilling(StoredRevocation requested) {
-        return revocations.stream().filter(stored -> stored.fulfils(requested)).findFirst();
+        return findFulfilling(requested, stored -> true);
+    }
+
+    /** Prefers the result of another attempt of {@code requested}, to which {@code isEligible} does not apply. */
+    private Optional<StoredRevocation> findFulfilling(
+            StoredRevocation requested, Predicate<StoredRevocation> isEligible) {
+        return revocations.stream()
+                .filter(requested::sharesRequestId)
+                .findFirst()
+                .or(() -> revocations.stream()
+                        .filter(stored -> stored.fulfils(requested) && isEligible.test(stored))
+                        .findFirst());
     }
 
     /** Returns the revocations of {@code earlier} that this bucket neither fulfils nor may have dropped by {@code nowMillis}. */
@@ -60,18 +71,24 @@ public record RevocationBucket(List<StoredRevocation> revocations) {
                 .toList();
     }
 
-    /** Returns this bucket with {@code added}, or nothing if it is full or {@code added} exceeds a quota. */
+    /**
+     * Returns this bucket with {@code added}, or nothing if it is full or {@code added} exceeds a quota. An extension neither fulfils nor
+     * replaces a requested revocation, because each gateway needs the time of the request to derive its own extension.
+     */
     public Optional<RevocationBucket> addRevocation(StoredRevocation added, long nowMillis) {
         Revocation revocation = added.toRevocation();
         var retained = new ArrayList<>(revocations);
-        Optional<StoredRevocation> existing = findFulfilling(added);
+        boolean isExtension = revocation.isExtension(nowMillis);
+        Optional<StoredRevocation> existing = findFulfilling(
+                added, stored -> isExtension || !stored.toRevocation().isExtension(nowMillis));
         if (existing.isPresent()) {
             retained.set(retained.indexOf(existing.get()), existing.get().addRequestIds(added.requestIds()));
             return Optional.of(new RevocationBucket(retained));
         }
         StoredRevocation replacement = StoredRevocation.fromRevocation(revocation, added.requester());
         for (StoredRevocation stored : revocations) {
-            if (revocation.covers(stored.toRevocation())) {
+            if (revocation.covers(stored.toRevocation())
+                    && (!isExtension || stored.toRevocation().isExtension(nowMillis))) {
                 retained.remove(stored);
                 replacement = replacement.addRequestIds(stored.requestIds());
             }

@@ -47,7 +47,11 @@ public record StoredRevocation(
 
     /** Returns whether this revocation refuses everything that {@code other} does, or is from another attempt of its request. */
     boolean fulfils(StoredRevocation other) {
-        return toRevocation().covers(other.toRevocation()) || !Collections.disjoint(requestIds, other.requestIds);
+        return toRevocation().covers(other.toRevocation()) || sharesRequestId(other);
+    }
+
+    boolean sharesRequestId(StoredRevocation other) {
+        return !Collections.disjoint(requestIds, other.requestIds);
     }
 
     public Revocation toRevocation() {
