@@ -82,6 +82,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [clients-12](clients-12.md) | another user's token gave `forbidden` instead of `user_changed` |
 | [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
 | [clients-14](clients-14.md) | a slow export neither finished nor failed |
+| [clock-step-truncates-restore](clock-step-truncates-restore.md) | after a forward step of all clocks, `restore --time` gave an old state and succeeded |
 | [closed-tab-loses-mark](closed-tab-loses-mark.md) | an offline undo doubled text, and its mark was lost with the tab |
 | [collision-during-freeze](collision-during-freeze.md) | a freeze sealed a collision that happened during its own wait |
 | [comment-lists-delay-changes](comment-lists-delay-changes.md) | lists of comments delayed another user's comment by 18 to 29 s |
@@ -267,6 +268,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [late-edit-after-large-entries](late-edit-after-large-entries.md) | one late keystroke still filled every sequencer's heap, after images or edits throughout a formatted text |
 | [late-edit-ends-sequencers](late-edit-ends-sequencers.md) | one late keystroke put every sequencer into a crash loop |
 | [late-edits-block-other-checks](late-edits-block-other-checks.md) | one user's late edits delayed other documents' conflict lists and freezes |
+| [late-extension-revokes-later-token](late-extension-revokes-later-token.md) | a paused gateway's extension revoked a token that was issued after the confirmation |
 | [length-marks-every-paste](length-marks-every-paste.md) | a user who may not read a deleted conflict got a false mark on every paste of that length |
 | [level-3-reload-adds-marks](level-3-reload-adds-marks.md) | conflicts appear without an edit, if their marks were stored below level 4 |
 | [level-4-builds-differ](level-4-builds-differ.md) | two builds at feature level 4 had to work together |
@@ -350,6 +352,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [paste-splits-padded-words](paste-splits-padded-words.md) | a paste stored `N o party` and `1, 500,000` |
 | [pasted-export-loses-line-format](pasted-export-loses-line-format.md) | a pasted HTML export lost the format of its last line |
 | [pending-edit-before-window](pending-edit-before-window.md) | after an owner change, a reverted deletion stayed unmarked |
+| [previous-owner-hides-current-version](previous-owner-hides-current-version.md) | a new gateway never recognized the current version of a 0.5.0 owner |
 | [price-list-exceeds-import-memory](price-list-exceeds-import-memory.md) | a price list of 3,000 rows was refused by an undocumented memory limit |
 | [probe-backlog-doubles-probation](probe-backlog-doubles-probation.md) | after a partition, a healthy sequencer reported itself degraded for minutes |
 | [probe-leaks-socket](probe-leaks-socket.md) | a coordinator kept a socket for each probe of a silent member |
@@ -403,6 +406,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [repair-entry-changes-text](repair-entry-changes-text.md) | the owner's repair of a choice made wrong text that could be frozen |
 | [repair-erases-saved-changes](repair-erases-saved-changes.md) | the owner's repair deleted saved formats, suggestions, threads and pastes, unmarked |
 | [repair-leaves-upload-index](repair-leaves-upload-index.md) | a repaired replica had a wrong list of unfinished uploads |
+| [repeated-write-fails-own-precondition](repeated-write-fails-own-precondition.md) | a saved write's repetition got 412 |
 | [replaced-thread-reappears](replaced-thread-reappears.md) | a thread on replaced text was no longer hidden once the replacement was moved |
 | [replay-forgets-repaired-copy](replay-forgets-repaired-copy.md) | a late deletion in a repaired copy was lost without a mark |
 | [report-outlives-choice](report-outlives-choice.md) | a false mark stays after a choice |
@@ -414,6 +418,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
 | [resaved-draft-has-suggestions](resaved-draft-has-suggestions.md) | a draft that LibreOffice had only saved came back with suggestions |
 | [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
+| [restart-during-clock-step-erases-history](restart-during-clock-step-erases-history.md) | an archiver that started during a forward step of all clocks deleted the history |
 | [restore-applies-dropped-changes](restore-applies-dropped-changes.md) | a restore applied a lift and a deletion that a forced recovery had dropped |
 | [restore-buffers-every-target-shard](restore-buffers-every-target-shard.md) | a restore into more shards ran out of memory |
 | [restore-drops-stored-mark](restore-drops-stored-mark.md) | a restore of other text ended a stored mark |
@@ -422,6 +427,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [restore-misses-open-conflict](restore-misses-open-conflict.md) | a restore brought back a merge while its mark stayed on a remainder elsewhere |
 | [restore-misses-part-of-word](restore-misses-part-of-word.md) | a restore brought back a conflict within a word, unmarked |
 | [restore-misses-replaced-conflict](restore-misses-replaced-conflict.md) | a restore brought back a merge whose mark a later conflict had replaced |
+| [restore-out-of-memory-once](restore-out-of-memory-once.md) | a restore with a heap of 64 MB ran out of memory once, and the cause is unknown |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
 | [restore-silent-during-revocations](restore-silent-during-revocations.md) | `admin restore` printed nothing for 83 s |
@@ -452,6 +458,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [second-document-restore-is-skipped](second-document-restore-is-skipped.md) | a second restore of a document to another time wrote nothing |
 | [second-paste-depends-on-owner](second-paste-depends-on-owner.md) | after an owner change, a second paste of one cut had fewer marks |
 | [second-properties-are-ignored](second-properties-are-ignored.md) | a clause with two elements of properties lost its number |
+| [second-revocation-misses-used-token](second-revocation-misses-used-token.md) | a second revocation missed a token that was in use |
 | [second-undo-after-redo-unmarked](second-undo-after-redo-unmarked.md) | after one user's undo and redo of a shared deletion, the other's undo is unmarked |
 | [select-all-is-quadratic](select-all-is-quadratic.md) | Select All blocks the tab of a long contract |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
@@ -464,6 +471,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [simulator-timeouts](simulator-timeouts.md) | a few seeds missed a timeout of the simulator after their faults had ended |
 | [sixth-stream-stalls-saving](sixth-stream-stalls-saving.md) | behind a proxy with a login cookie, a sixth tab stalled the other five |
 | [slow-clock-selects-later-version](slow-clock-selects-later-version.md) | a query by time returned text that was written after that time |
+| [slow-destination-refuses-creations](slow-destination-refuses-creations.md) | a slow archive destination made creations fail |
+| [slow-link-stops-two-archivers](slow-link-stops-two-archivers.md) | on slow links, two archivers replaced each other and the archive stopped |
 | [slow-machine-delays-commits](slow-machine-delays-commits.md) | one slow machine with a sequencer and the leading coordinator delayed every document |
 | [slow-mark-replay](slow-mark-replay.md) | listing conflicts and freezing took 14 to 22 s after every idle period |
 | [slow-request-closes-link](slow-request-closes-link.md) | one request that waited 60 s failed other users' requests to that owner |
@@ -559,6 +568,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [undo-reverts-format](undo-reverts-format.md) | an undo reverted another user's bold, italic, underline, link or heading, unmarked |
 | [undo-reverts-saved-deletion](undo-reverts-saved-deletion.md) | the undo of a revision or a move brought back a deleted word, or repeated the clause, unmarked |
 | [undo-reverts-shared-deletion](undo-reverts-shared-deletion.md) | the undo of a short deletion reverts another user's concurrent deletion, unmarked |
+| [unknown-outcome-reported-as-omission](unknown-outcome-reported-as-omission.md) | an import would have reported comments with an unknown outcome as omitted |
 | [unproven-format-marks-by-length](unproven-format-marks-by-length.md) | one format on an unproven base marked every user's insert of one length |
 | [unproven-paste-unmarked](unproven-paste-unmarked.md) | a deleted conflict that a user without proven access pasted back had no mark |
 | [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brought back a deleted word unmarked |
