@@ -556,3 +556,11 @@ The random test cannot reach check-archive-1 to -4: its polls are synchronous (1
 | `erasure-schedules.test.ts` | New, but one-sided: a detector that marks everything or never repairs passes. It has no moves of suggested text |
 | The regression tests that now must pass, `AnchorTrackerTest`, `SimulatedOwner` | As strict: no assertion changed |
 | `clipboard.test.ts` | Justified, and as strict: any new socket after the paste still fails. The open's second socket starts after 250 ms. Read, not run |
+
+### The fixes of those testers' finds
+
+| Change | Verdict |
+|---|---|
+| `DeletedTextTest`'s text box | Justified: the description is no longer stored, so the planted word moves into the box's text |
+| `recovery-schedules.test.ts` | Stricter, with one gap: any returned deletion exempts all deletions of that user |
+| `suggestion-schedules.test.ts` | Stricter: it requires `partly_saved` and another author's mark |

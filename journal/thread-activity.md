@@ -24,6 +24,6 @@ A token's `historyFrom` is usually the current version, so a reply in that versi
 Recording whether a thread's author could read its origin would not help a commenter without the history permission, whose comment was concurrent with a deletion. Two rules need no such record:
 
 - A version before the quote's first deletion cannot contain a guess that was made after it, so its restore may be compared.
-- The restore of the version just before the deletion that emptied a range has that range at the recorded indexes. This reads no quote.
+- The restore of the version just before a deletion has the deleted part of the range at the recorded indexes. This reads no quote.
 
 **Open.** The restore of an earlier version, by a user who may not read the quote, needs the range in that version, which the anchor does not keep. See `AnchorTrackerTest.returnsWithARestoreOfAnEarlierVersionAfterAHiddenChangeOfItsQuote`.

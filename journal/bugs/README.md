@@ -433,6 +433,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [restore-silent-during-revocations](restore-silent-during-revocations.md) | `admin restore` printed nothing for 83 s |
 | [restore-spills-covered-log](restore-spills-covered-log.md) | a restore filled its temporary directory with log that its base copies already held |
 | [restored-revocations-lose-quota](restored-revocations-lose-quota.md) | a restore moved every revocation into the operators' reserve |
+| [restored-thread-stays-hidden](restored-thread-stays-hidden.md) | a thread stayed hidden although its text had returned |
 | [resubmission-drops-deletion](resubmission-drops-deletion.md) | a resubmission dropped a deletion and kept its replacement: "350200" |
 | [resubmission-hides-conflicts](resubmission-hides-conflicts.md) | a suggester's resubmitted edits collided without a mark |
 | [resubmission-misses-merged-word](resubmission-misses-merged-word.md) | a resubmitted replacement merged unmarked with a deletion one character away: "It must pay" |

@@ -80,6 +80,8 @@ Model testers and reviewers found them. Each fixed one has a file here that name
 | check-heap-1, -2; check-sdk-1, -2, -4, -5, -6; check-archive-1 to -4; check-answers-5 | Fixed | |
 | check-heap-3: a conflict's wordings depend on whether typing paused for a second, in 30 of 400 histories. 0.5.0 did not have it | Not reached | None |
 | [One restore ran out of memory](restore-out-of-memory-once.md) | Tried, and not reproduced | None |
-| check-sdk-3 | Not reached | By ID |
+| check-second-1, -2, -4 | Fixed | |
+| check-second-3 | [Not fixed](../thread-activity.md#storage): comparing times as well could reveal a thread under clock skew | None |
+| check-sdk-3; check-second-5 | Not reached | By ID |
 
 The testers' [leads](../leads-after-0.5.0.md) are unconfirmed.

@@ -17,7 +17,7 @@ final class Anchor {
     /** Each key that deletes at an end of the range adds one. */
     private static final int MAX_DELETION_COUNT = 128;
 
-    private static final int MAX_ABSENCE_COUNT = 8;
+    private static final int MAX_ABSENCE_COUNT = 128;
     private static final long NOT_RETURNED = 1L << 52;
 
     private static final int BASE_BYTES = 400;
@@ -78,7 +78,7 @@ final class Anchor {
     }
 
     long estimateBytes() {
-        return BASE_BYTES + (long) BYTES_PER_DELETION * deletions.size();
+        return BASE_BYTES + (long) BYTES_PER_DELETION * (deletions.size() + absences.size());
     }
 
     /** Returns whether version {@code versionSeq} has none of the text on which the thread was written. */
@@ -185,19 +185,24 @@ final class Anchor {
         }
     }
 
-    /** Entry {@code entrySeq} has made the content that of {@code restoredSeq}. If the next entry emptied the range, it returns. */
+    /** Entry {@code entrySeq} has made the content that of {@code restoredSeq}. What the next entry deleted from the range returns. */
     void restoreRange(long entrySeq, long restoredSeq, Hunks hunks) {
-        if (!isEmpty()
-                || deletions.isEmpty()
-                || deletions.get(deletions.size() - 1).seq() != restoredSeq + 1) {
-            return;
+        long deletionSeq = restoredSeq + 1;
+        List<Deletion> reverted = deletions.stream()
+                .filter(deletion -> deletion.seq() == deletionSeq)
+                .toList();
+        if (!isEmpty()) {
+            reverted.forEach(deletion -> addRestoredRange(entrySeq, deletion, hunks));
+        } else if (!reverted.isEmpty() && deletions.get(deletions.size() - 1).seq() == deletionSeq) {
+            int restoredEnd = reverted.get(reverted.size() - 1).end();
+            addRestoredRange(entrySeq, new Deletion(deletionSeq, reverted.get(0).start(), restoredEnd), hunks);
         }
-        Deletion last = deletions.get(deletions.size() - 1);
-        Deletion previous = deletions.get(Math.max(0, deletions.size() - 2));
-        int restoredStart = previous.seq() == last.seq() ? previous.start() : last.start();
-        Hunk hunk = hunks.findHunkAtResult(restoredStart);
-        if (hunk != null && last.end() <= hunk.getResultEnd()) {
-            addReturnedRange(entrySeq, last.seq(), restoredStart, last.end());
+    }
+
+    private void addRestoredRange(long entrySeq, Deletion deletion, Hunks hunks) {
+        // Release 0.3.0 logged any client ID, so the deletion must be shown to end within the content.
+        if (deletion.end() <= end || hunks.findHunkAtResult(deletion.end()) != null) {
+            addReturnedRange(entrySeq, deletion.seq(), deletion.start(), deletion.end());
         }
     }
 
@@ -271,9 +276,9 @@ final class Anchor {
             return;
         }
         if (absences.size() == MAX_ABSENCE_COUNT) {
-            // The versions between the last two then count as absent, which only hides more.
-            Absence last = absences.remove(absences.size() - 1);
-            absences.add(new Absence(absences.remove(absences.size() - 1).startSeq, last.endSeq));
+            // The versions between the oldest two then count as absent, which only hides more.
+            Absence oldest = absences.remove(0);
+            absences.set(0, new Absence(oldest.startSeq, absences.get(0).endSeq));
         }
         absences.add(new Absence(entrySeq, NOT_RETURNED));
     }

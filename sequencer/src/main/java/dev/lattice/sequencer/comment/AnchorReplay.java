@@ -108,8 +108,8 @@ final class AnchorReplay {
             var search = new QuoteSearch(seq, entry, edit, hunks, declaration.firstReadableSeq());
             touchedAnchors.forEach(search::followShortQuote);
             search.followLongQuotes();
-            RestoreClientId.parseClientId(entry.clientId()).ifPresent(restore -> followRestore(seq, restore, hunks));
         }
+        RestoreClientId.parseClientId(entry.clientId()).ifPresent(restore -> followRestore(seq, restore, hunks));
     }
 
     /** Returns null unless the entry is a repair that names the copies that it keeps. One of release 0.5.0 names none. */
