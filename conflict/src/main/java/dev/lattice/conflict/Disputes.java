@@ -158,7 +158,7 @@ final class Disputes {
     /** Follows the copies that lack the change of {@code hunk}, and disputes those whose original it deletes. */
     void checkCopies(Hunk hunk) {
         staleCopies.disputeOrphans(hunk.removed, this);
-        revision += staleCopies.addChange(hunk, copyOffsets) ? 1 : 0;
+        revision += staleCopies.addChange(hunk, copyOffsets, this) ? 1 : 0;
     }
 
     /** Notes a copy, which gets the disputes that its original has now if {@code inheritsDisputes}. */
@@ -209,9 +209,27 @@ final class Disputes {
         var copies = new IdList.Builder();
         copyOffsets.visitRuns(ids.subtract(window.selectPresent(ids)), (startId, endId, offset) -> {
             if (offset != null) {
-                copies.addRun(startId + offset, endId + offset);
+                copies.addAll(listCopyChain(startId, endId, offset));
             }
         });
         return copies.build();
+    }
+
+    /** Returns the copy of {@code [startId, endId)} at {@code offset}, and transitively the later copies of that copy. */
+    IdList listCopyChain(long startId, long endId, long offset) {
+        var chain = new IdList.Builder();
+        IdList copies = IdList.fromRun(startId + offset, (int) (endId - startId));
+        while (!copies.isEmpty()) {
+            chain.addAll(copies);
+            var nextCopies = new IdList.Builder();
+            copyOffsets.visitRuns(copies, (start, end, nextOffset) -> {
+                // The offset of a stand-in can be negative. Ascending IDs exclude a cycle.
+                if (nextOffset != null && nextOffset > 0 && start + nextOffset >= endId) {
+                    nextCopies.addRun(start + nextOffset, end + nextOffset);
+                }
+            });
+            copies = nextCopies.build();
+        }
+        return chain.build();
     }
 }

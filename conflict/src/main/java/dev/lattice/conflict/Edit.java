@@ -8,6 +8,7 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,9 @@ final class Edit {
     /** The marks that it removes from text without them. */
     Set<String> absentMarkKeys = Set.of();
 
+    /** For the key of each format mark that it changes in the log, the attributes that the mark names before or after it. */
+    Map<String, Set<String>> suggestedKeysByMark = Map.of();
+
     /** The latest declared form. */
     @Nullable
     Action action;
@@ -138,7 +142,7 @@ final class Edit {
         this.foreignSeq = foreignSeq;
     }
 
-    private static boolean insertsOnlySuggestions(Delta delta) {
+    static boolean insertsOnlySuggestions(Delta delta) {
         for (int index = 0; index < delta.getComponentCount(); index++) {
             Component component = delta.getComponent(index);
             if (component.isInsert() && !component.attributes().hasValue(SuggestionMark.INSERTION_KEY)) {

@@ -48,6 +48,7 @@ final class FormatRules {
         Set<Format> reverted = new HashSet<>(0);
         Set<String> absentMarkKeys = new HashSet<>(0);
         Map<Format, IdList.Builder> missing = new HashMap<>(0);
+        Map<String, Set<String>> suggestedKeysByMark = new HashMap<>(0);
         for (Change change : edit.changes) {
             if (!SuggestionRules.hasMarkKey(change.format(), Kind.FORMAT)) {
                 continue;
@@ -65,6 +66,8 @@ final class FormatRules {
                         absentMarkKeys.add(key);
                     }
                 });
+                addSuggestedKeys(suggestedKeysByMark, before, change.format());
+                addSuggestedKeys(suggestedKeysByMark, after, change.format());
                 Set<Format> openBefore = listSuggested(before, Attributes.NONE);
                 Set<Format> openAfter = listSuggested(after, Attributes.NONE);
                 for (Format closed : listSuggested(before, after)) {
@@ -91,6 +94,20 @@ final class FormatRules {
                         Map.Entry::getKey, entry -> entry.getValue().build()));
         edit.revertedFormats = Set.copyOf(reverted);
         edit.absentMarkKeys = Set.copyOf(absentMarkKeys);
+        edit.suggestedKeysByMark = Map.copyOf(suggestedKeysByMark);
+    }
+
+    /** Adds the attributes that each format mark of {@code attributes} names, if {@code change} has the key of that mark. */
+    private static void addSuggestedKeys(
+            Map<String, Set<String>> keysByMark, Attributes attributes, Attributes change) {
+        Set<String> changedKeys = change.toMap().keySet();
+        for (SuggestionMark mark : SuggestionMark.listMarks(attributes)) {
+            if (changedKeys.contains(mark.getKey())) {
+                keysByMark
+                        .computeIfAbsent(mark.getKey(), unused -> new HashSet<>())
+                        .addAll(mark.changes().keySet());
+            }
+        }
     }
 
     /** Returns where the head entry accepts a value that the rejection of another open suggestion would remove. */
@@ -106,11 +123,18 @@ final class FormatRules {
         boolean isSuggestion = isSuggestion(hunk);
         boolean isRivalSuggestion = isSuggestion(rival);
         boolean isOnScreen = rival.getEdit().seq <= hunk.action.screenSeq();
+        Map<String, @Nullable Object> rivalValues = rival.format.toMap();
         if (isSuggestion && isRivalSuggestion) {
+            Set<String> directKeys = listDirectKeys(hunk);
+            Set<String> rivalDirectKeys = listDirectKeys(rival);
+            if (hunk.format.toMap().keySet().stream()
+                    .filter(rivalValues::containsKey)
+                    .anyMatch(key -> directKeys.contains(key) != rivalDirectKeys.contains(key))) {
+                return shared;
+            }
             boolean isHead = hunk.getEdit().seq == window.getHeadSeq();
             return isHead && !isOnScreen ? selectUndecided(hunk, rival, shared) : IdList.EMPTY;
         }
-        Map<String, @Nullable Object> rivalValues = rival.format.toMap();
         boolean overrides = isOnScreen
                 || hunk.action.isUndo()
                 || rival.action.isUndo()
@@ -131,6 +155,22 @@ final class FormatRules {
                         .filter(SuggestionMark::isMarkKey)
                         .allMatch(hunk.getEdit().absentMarkKeys::contains);
         return !isComposed && SuggestionRules.isSuggestion(hunk.format);
+    }
+
+    /** Returns the attributes of {@code hunk} that none of its format marks names, or none if the log lacks one of those marks. */
+    private static Set<String> listDirectKeys(Hunk hunk) {
+        Set<String> directKeys = new HashSet<>(hunk.format.toMap().keySet());
+        directKeys.removeIf(SuggestionMark::isMarkKey);
+        for (String key : hunk.format.toMap().keySet()) {
+            if (SuggestionMark.findKind(key) == Kind.FORMAT) {
+                Set<String> suggestedKeys = hunk.getEdit().suggestedKeysByMark.get(key);
+                if (suggestedKeys == null) {
+                    return Set.of();
+                }
+                directKeys.removeAll(suggestedKeys);
+            }
+        }
+        return directKeys;
     }
 
     /** Returns where {@code hunk} suggests a value that was accepted meanwhile, or accepts one that {@code rival} has rejected. */

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Gives IDs to the text that one edit inserts. A character is new, unless its source is absent and equal to it. A suggestion only copies its source. */
+/** Gives IDs to the text that one edit inserts. A character is new, unless its source is absent and equal to it. A suggestion only copies its source, unless that was deleted as a suggested insertion. */
 final class Identities {
     /** The inserted run from {@code copyStartId} repeats {@code [startId, endId)}. */
     record Repetition(long startId, long endId, long copyStartId, boolean isCopy) {
@@ -56,7 +56,7 @@ final class Identities {
             IdList ids = window.resolveAddress(source.address(), edit.client);
             if (ids != null) {
                 edit.sourceSeq = Math.min(edit.sourceSeq, source.address().seq());
-                addSource(ids, source.isCopy(), readableSeq);
+                addSource(ids, source, readableSeq);
             } else if (source.address().seq() < window.baseSeq && !source.isCopy()) {
                 unresolved.addRun(Window.createId(edit.seq, offset), Window.createId(edit.seq, end));
                 unresolvedSeq = Math.min(unresolvedSeq, source.address().seq());
@@ -75,7 +75,7 @@ final class Identities {
         inserted.addRun(Window.createId(edit.seq, inserted.getLength()), Window.createId(edit.seq, endOffset));
     }
 
-    private void addSource(IdList ids, boolean isCopy, long readableSeq) {
+    private void addSource(IdList ids, Source source, long readableSeq) {
         window.removals.updateRuns(ids, (startId, endId, removal) -> {
             int offset = inserted.getLength();
             int length = (int) (endId - startId);
@@ -86,7 +86,12 @@ final class Identities {
                     && !window.getEdit(removal.seq()).client.user().equals(edit.client.user());
             boolean isEqual = !isHidden
                     && edit.insertedText.startsWith(window.readText(IdList.fromRun(startId, length), 0), offset);
-            if (isEqual && removal != null && isAbsent && !edit.isSuggestion) {
+            boolean isSuggestedCopy = edit.isSuggestion
+                    && !(isEqual
+                            && removal != null
+                            && (isAbsent || removal.seq() > source.address().seq())
+                            && Edit.insertsOnlySuggestions(removal.readContent(startId, endId)));
+            if (isEqual && removal != null && isAbsent && !isSuggestedCopy) {
                 inserted.addRun(startId, endId);
                 unchecked.addRun(startId, removal.seq() <= forgottenSeq ? endId : startId);
                 if (window.getEdit(removal.seq()).conflictId != Edit.NO_CHOICE) {
@@ -98,7 +103,10 @@ final class Identities {
             }
             if (isEqual || isHidden) {
                 repetitions.add(new Repetition(
-                        startId, endId, Window.createId(edit.seq, offset), isCopy || isHidden || edit.isSuggestion));
+                        startId,
+                        endId,
+                        Window.createId(edit.seq, offset),
+                        source.isCopy() || isHidden || isSuggestedCopy));
             }
             addNewIds(offset + length);
             return removal;

@@ -110,9 +110,9 @@ final class Repairs {
     /** Returns the duplicate if a rival has replaced the text that {@code hunk} replaces, by the same content beside it. */
     private @Nullable Duplicate findChosen(Hunk hunk, List<Collision> collisions) {
         int length = hunk.inserted.getLength();
-        for (Collision collision : length == 0 || hunk.getEdit().isSuggestion ? List.<Collision>of() : collisions) {
+        for (Collision collision : length == 0 ? List.<Collision>of() : collisions) {
             Hunk rival = collision.rival();
-            boolean isChoice = !hunk.removed.isEmpty()
+            boolean isChoice = (!hunk.removed.isEmpty() && !hunk.getEdit().isSuggestion)
                     || (hunk.getEdit().conflictId > 0 && hunk.getEdit().conflictId == rival.getEdit().conflictId);
             if (!isChoice || rival.inserted.getLength() != length || !rival.removed.equals(hunk.removed)) {
                 continue;

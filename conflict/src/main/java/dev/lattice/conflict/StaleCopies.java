@@ -28,7 +28,7 @@ final class StaleCopies {
     }
 
     /** Records the copies that the author of {@code hunk} had not seen, and returns whether there are any. */
-    boolean addChange(Hunk hunk, IdMap<Long> copyOffsets) {
+    boolean addChange(Hunk hunk, IdMap<Long> copyOffsets, Disputes disputes) {
         if (copyOffsets.getRunCount() == 0) {
             return false;
         }
@@ -50,7 +50,8 @@ final class StaleCopies {
             int length = (int) (endId - startId);
             IdList original = window.selectPresent(IdList.fromRun(startId, length));
             originals.updateRuns(original, (start, end, old) -> old == null ? link : old);
-            copies.updateRuns(IdList.fromRun(startId + offset, length), (start, end, old) -> old == null ? link : old);
+            copies.updateRuns(
+                    disputes.listCopyChain(startId, endId, offset), (start, end, old) -> old == null ? link : old);
             isStale[0] = true;
         });
         return isStale[0];
