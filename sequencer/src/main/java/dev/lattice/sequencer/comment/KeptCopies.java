@@ -42,7 +42,9 @@ final class KeptCopies {
     void restoreAnchor(Anchor anchor, long seq, int start, int end) {
         int startOffset = repairHunks.countDeletedBefore(start);
         int endOffset = repairHunks.countDeletedBefore(end);
-        if (startOffset < endOffset) {
+        // A range whose first and last characters remain already has all of the kept copy that it should have.
+        if (startOffset < endOffset
+                && (repairHunks.findDeletion(start) != null || repairHunks.findDeletion(end - 1) != null)) {
             int keptStart = mapBoundary(startOffset, false);
             int keptEnd = mapBoundary(endOffset - 1, true);
             if (keptStart < keptEnd) {
