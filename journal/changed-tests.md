@@ -564,3 +564,4 @@ The random test cannot reach check-archive-1 to -4: its polls are synchronous (1
 | `DeletedTextTest`'s text box | Justified: the description is no longer stored, so the planted word moves into the box's text |
 | `recovery-schedules.test.ts` | Stricter, with one gap: any returned deletion exempts all deletions of that user |
 | `suggestion-schedules.test.ts` | Stricter: it requires `partly_saved` and another author's mark |
+| `RevocationFaultTest.revocationCoversTokenWhoseIssuerHasClockAhead` | As strict: it expects exactly the requested revocation and its extension, because the table now keeps both |

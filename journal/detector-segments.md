@@ -39,6 +39,21 @@ A rolling upgrade from 0.5.0 at level 5, with a rollback and with kills, changed
 
 **Wrong guesses.** That the prototype's index of cuts would remove the long replays: most came from the Backspace of a disputed emoji, which counted as a cut of two characters. That replays caused the remaining reads: two thirds of them built a window's base from a snapshot up to eight intervals earlier. That an eighth of the heap was enough: hot rooms were released about once a second, and each reload read its segment again.
 
+## An hour of typing
+
+The same load for 3,600 s, on `c6dbb1eb` and four cores of an overloaded host. [The manual](../docs/performance.md#an-hour-of-typing) has the totals.
+
+| Minute | Live heap per node, MiB | Its detectors, MiB | Reads per record | Server cores |
+|---|---|---|---|---|
+| 5 | 66 to 98 | 35 to 68 | 0.44 | 1.3 |
+| 13 | 96 to 111 | 68 to 78 | 1.15 | 1.4 |
+| 25 | 116 to 133 | 74 to 113 | 0.56 | 1.6 |
+| 33 | 127 to 141 | 74 to 103 | 4.2 | 1.8 |
+| 42 | 95 to 160 | 45 to 116 | 19 | 2.6 |
+
+No node exited, and their logs have 18 lines about evictions. The p99 of the whole run was 201 to 224 ms, against about 55 in the first minutes.
+**The budget bounds the heap, but the detectors still grow until they reach it,** here after 28 minutes. From then on, each release costs a reload. What grows was not identified; the unresolved marks are the suspect. The reads did not rise further in the last 15 minutes, where they varied between 6 and 31.
+
 ## Costs
 
 - A failover checks up to one segment again, and a dismissal or an added mark in a busy room replays its lookback.

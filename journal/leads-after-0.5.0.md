@@ -10,7 +10,6 @@ Model testers noted these suspicions without time to confirm them. Each is from 
 - A Word import that is repeated across `raise-level 6` has other content, so it probably gets 409.
 - `LeaseClock` stops during a pause, and `CatalogRead` does not confirm the epoch, so a resumed owner may answer with an old listing. Two attempts gave right answers.
 - `DELETE ?frozenSeq=` and a conflict's `DELETE ?seq=` do not require the generation.
-- `DocxComments.storeThreads` reports the omission `comments` for `outcome_unknown` too.
 - `HttpStream.receivingLargeBody` may stay set after an aborted request, which would limit that stream's requests to 16 KiB.
 
 ## Clients

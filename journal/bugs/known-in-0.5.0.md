@@ -77,7 +77,8 @@ Model testers and reviewers found them. Each fixed one has a file here that name
 | operator-2-3 | Fixed for new coordinators. One of 0.5.0 still joins, and is reported | None |
 | clients-2-1 to -15 | Not reached | By ID |
 | check-leaks-1 to -9 | Fixed, except for one [restore](restore-leaves-thread-empty.md) | `AnchorTrackerTest` |
-| check-heap-1, -2; check-sdk-1, -2, -4, -5, -6; check-archive-1 to -4; check-answers-5 | Fixed | |
+| check-heap-1, -2; check-sdk-1, -2, -4, -5, -6; check-archive-1 to -4; check-answers-1, -3, -4, -5 | Fixed | |
+| check-answers-2 | [Partly fixed](late-extension-revokes-later-token.md) | `RevocationFaultTest` |
 | check-heap-3: a conflict's wordings depend on whether typing paused for a second, in 30 of 400 histories. 0.5.0 did not have it | Not reached | None |
 | [One restore ran out of memory](restore-out-of-memory-once.md) | Tried, and not reproduced | None |
 | check-second-1, -2, -4 | Fixed | |
