@@ -181,6 +181,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
 | [entry-scans-pending-edit](entry-scans-pending-edit.md) | a copy with 30,000 pending replacements fell behind a busy room |
 | [epoch-begins-twice](epoch-begins-twice.md) | the uncommitted log of a resumed owner's first takeover won over the commits of its second |
+| [equal-choices-double-suggested-wording](equal-choices-double-suggested-wording.md) | two users chose one wording inside a suggested clause, and got it twice |
 | [exact-row-height-clips-text](exact-row-height-clips-text.md) | an export hid text that was typed into a row of an exact height |
 | [export-has-deleted-header-text](export-has-deleted-header-text.md) | a header's tracked deletions and hidden text left in the clean copy and the frozen export |
 | [export-has-header-of-deleted-section](export-has-header-of-deleted-section.md) | the header of a deleted section left in every export |
@@ -265,6 +266,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [large-entry-expires-leases](large-entry-expires-leases.md) | On links of 100 Mbit/s or less, one large paste moved every shard of its owner and took over 10 s |
 | [large-original-unchecked](large-original-unchecked.md) | an overtaken HTTP edit with over 4 MiB of formats was never checked for conflicts |
 | [large-record-loses-last-keys](large-record-loses-last-keys.md) | a tab with over 250,000 unsaved characters lost its last keys |
+| [late-change-of-twice-moved-suggestion](late-change-of-twice-moved-suggestion.md) | a late change of suggested text that had moved twice was lost without a mark |
 | [late-edit-after-large-entries](late-edit-after-large-entries.md) | one late keystroke still filled every sequencer's heap, after images or edits throughout a formatted text |
 | [late-edit-ends-sequencers](late-edit-ends-sequencers.md) | one late keystroke put every sequencer into a crash loop |
 | [late-edits-block-other-checks](late-edits-block-other-checks.md) | one user's late edits delayed other documents' conflict lists and freezes |
@@ -396,6 +398,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [rejected-footnote-turns-clause-into-note](rejected-footnote-turns-clause-into-note.md) | rejecting the first footnote turns the last clause into a footnote's text |
 | [rejected-reference-breaks-direct-reference](rejected-reference-breaks-direct-reference.md) | rejecting a suggested reference breaks another user's direct one |
 | [rejecting-all-leaves-conflict](rejecting-all-leaves-conflict.md) | rejecting all suggestions left a conflict on a word that nobody had touched |
+| [rejection-erases-format-sent-with-suggestion](rejection-erases-format-sent-with-suggestion.md) | a rejection erased a direct format that was sent together with a suggested one |
 | [rejection-erases-saved-format](rejection-erases-saved-format.md) | a rejection or an undo removed another user's saved format, unmarked |
 | [rejection-leaves-remains](rejection-leaves-remains.md) | a rejection left a line break or a conflict mark |
 | [rejection-returns-row-of-deleted-table](rejection-returns-row-of-deleted-table.md) | rejecting a suggested row deletion returns an empty row of a deleted table |
@@ -405,6 +408,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reopened-conflict-lacks-wordings](reopened-conflict-lacks-wordings.md) | after a failover, the undo of a choice brought back no wordings |
 | [repair-entry-changes-text](repair-entry-changes-text.md) | the owner's repair of a choice made wrong text that could be frozen |
 | [repair-erases-saved-changes](repair-erases-saved-changes.md) | the owner's repair deleted saved formats, suggestions, threads and pastes, unmarked |
+| [repair-extends-thread](repair-extends-thread.md) | a repair extended a thread to the whole restored clause |
 | [repair-leaves-upload-index](repair-leaves-upload-index.md) | a repaired replica had a wrong list of unfinished uploads |
 | [repeated-write-fails-own-precondition](repeated-write-fails-own-precondition.md) | a saved write's repetition got 412 |
 | [replaced-thread-reappears](replaced-thread-reappears.md) | a thread on replaced text was no longer hidden once the replacement was moved |

@@ -81,6 +81,8 @@ Model testers and reviewers found them. Each fixed one has a file here that name
 | check-answers-2 | [Partly fixed](late-extension-revokes-later-token.md) | `RevocationFaultTest` |
 | check-heap-3: a conflict's wordings depend on whether typing paused for a second, in 30 of 400 histories. 0.5.0 did not have it | Not reached | None |
 | [One restore ran out of memory](restore-out-of-memory-once.md) | Tried, and not reproduced | None |
+| check-repairs-1, -3, -4, -7 | Fixed | |
+| check-repairs-2, -9; and -5, -6, -8, which 0.5.0 did not have | Not reached | By ID |
 | check-second-1, -2, -4 | Fixed | |
 | check-second-3 | [Not fixed](../thread-activity.md#storage): comparing times as well could reveal a thread under clock skew | None |
 | check-sdk-3; check-second-5 | Not reached | By ID |
