@@ -565,3 +565,5 @@ The random test cannot reach check-archive-1 to -4: its polls are synchronous (1
 | `recovery-schedules.test.ts` | Stricter, with one gap: any returned deletion exempts all deletions of that user |
 | `suggestion-schedules.test.ts` | Stricter: it requires `partly_saved` and another author's mark |
 | `RevocationFaultTest.revocationCoversTokenWhoseIssuerHasClockAhead` | As strict: it expects exactly the requested revocation and its extension, because the table now keeps both |
+
+**Without a second reader:** `BackupTest`'s two restores with a heap of 64 MB remove the backup's list of archives, because [one segment can exceed that heap](bugs/restore-reads-large-segments.md).

@@ -431,8 +431,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [restore-misses-open-conflict](restore-misses-open-conflict.md) | a restore brought back a merge while its mark stayed on a remainder elsewhere |
 | [restore-misses-part-of-word](restore-misses-part-of-word.md) | a restore brought back a conflict within a word, unmarked |
 | [restore-misses-replaced-conflict](restore-misses-replaced-conflict.md) | a restore brought back a merge whose mark a later conflict had replaced |
-| [restore-out-of-memory-once](restore-out-of-memory-once.md) | a restore with a heap of 64 MB ran out of memory once, and the cause is unknown |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
+| [restore-reads-large-segments](restore-reads-large-segments.md) | a backup's restore ran out of a heap of 64 MB |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
 | [restore-silent-during-revocations](restore-silent-during-revocations.md) | `admin restore` printed nothing for 83 s |
 | [restore-spills-covered-log](restore-spills-covered-log.md) | a restore filled its temporary directory with log that its base copies already held |

@@ -80,7 +80,7 @@ Model testers and reviewers found them. Each fixed one has a file here that name
 | check-heap-1, -2; check-sdk-1, -2, -4, -5, -6; check-archive-1 to -4; check-answers-1, -3, -4, -5 | Fixed | |
 | check-answers-2 | [Partly fixed](late-extension-revokes-later-token.md) | `RevocationFaultTest` |
 | check-heap-3: a conflict's wordings depend on whether typing paused for a second, in 30 of 400 histories. 0.5.0 did not have it | Not reached | None |
-| [One restore ran out of memory](restore-out-of-memory-once.md) | Tried, and not reproduced | None |
+| [A restore with a small heap reads large segments](restore-reads-large-segments.md) | Partly fixed | None |
 | check-repairs-1, -3, -4, -7 | Fixed | |
 | check-repairs-2, -9; and -5, -6, -8, which 0.5.0 did not have | Not reached | By ID |
 | check-second-1, -2, -4 | Fixed | |

@@ -17,7 +17,11 @@ import java.util.function.Supplier;
 
 /** Reads segments in order of sequence, several ahead at a time. */
 final class SegmentScan {
-    private static final int PREFETCH_COUNT = 8;
+    /** Reading a segment of 64 MiB, the size of the largest round, holds its frame and three copies of its content. */
+    private static final long HEAP_BYTES_PER_SEGMENT = 256 << 20;
+
+    private static final int PREFETCH_COUNT =
+            (int) Math.max(1, Math.min(8, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SEGMENT));
 
     /** The intact segments with one sequence, and one line for each damaged one. */
     record Step(long sequence, List<Segment> segments, List<String> problems) {}
