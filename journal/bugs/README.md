@@ -452,6 +452,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [revocation-audit-stalls-typing](revocation-audit-stalls-typing.md) | with 95,000 revocations, a coordinator's restart stalled typing for seconds |
 | [revocation-precedes-its-copy](revocation-precedes-its-copy.md) | a revocation was confirmed up to 10 s before a sequencer had it on disk |
 | [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
+| [revoke-fails-during-upgrade](revoke-fails-during-upgrade.md) | `admin revoke` failed while an owner ran 0.4.0 |
 | [route-omits-stalled-gateway](route-omits-stalled-gateway.md) | a test found a document's clients on both gateways |
 | [salvage-leaves-lost-ranges](salvage-leaves-lost-ranges.md) | a sequencer stayed slow after a salvage |
 | [salvage-loses-preceding-document](salvage-loses-preceding-document.md) | a salvage made the intact document before a bad block unreadable |

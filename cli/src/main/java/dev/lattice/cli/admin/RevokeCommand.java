@@ -48,6 +48,9 @@ final class RevokeCommand implements Callable<Integer> {
             admin.storeRevocation(revocation);
             if (hasUpgradedSequencer(admin)) {
                 sequencers.storeOnSequencer(revocation);
+            }
+            // At the lowest level an owner may run release 0.4.0, which cannot confirm a revocation.
+            if (admin.readConfig().featureLevel() > FeatureLevel.LOWEST) {
                 sequencers.notifyOwners(revocation);
             }
         }
